@@ -63,7 +63,7 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         std::mem::forget(monitor.clone());
         tokio::select! {
             () = monitor.follow_orders() => {}
-            () = monitor.spares.follow_the_hosts_mounts() => {}
+            () = monitor.spares.follow_the_host() => {}
             () = status::keep_reporting(&monitor) => {}
             () = monitor.files.fenced() => {}
         }

@@ -40,10 +40,13 @@ pub async fn keep_reporting(monitor: &Monitor) {
         });
         let cache_use = gauge.observe(Instant::now(), samples.collect());
         drop(jobs);
+        let warning =
+            monitor.spares.fault().map(|fault| format!("it cannot start jobs, and gets none: {fault}"));
         monitor.membership.report(NodeStatus {
             epoch: monitor.membership.view().epoch,
             used_bytes: cached,
-            ready: true,
+            ready: warning.is_none(),
+            warning,
             fully_replicated: true,
             details: BTreeMap::from([("job_memory_bytes".into(), used)]),
             idle_after: (!has_jobs && !has_attachments).then_some(last_order),

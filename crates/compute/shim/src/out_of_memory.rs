@@ -5,6 +5,7 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixDatagram;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use sk_pager::{JobMemory, KillReason};
@@ -30,30 +31,39 @@ const DYING_TIME: Duration = Duration::from_secs(30);
 const REASON_BYTES_MAX: usize = 2048;
 
 /// Tells pid 1 of each kill before it is made. So the job cannot end before its monitor knows.
-pub struct KillNotices(UnixDatagram);
+pub struct KillNotices {
+    socket: UnixDatagram,
+    sent: AtomicU32,
+}
 
 impl KillNotices {
     pub fn pair() -> io::Result<(Self, Self)> {
         let (one, other) = UnixDatagram::pair()?;
         [&one, &other].iter().try_for_each(|end| end.set_nonblocking(true))?;
-        Ok((Self(one), Self(other)))
+        let end = |socket| Self { socket, sent: 0.into() };
+        Ok((end(one), end(other)))
+    }
+
+    pub fn sent(&self) -> u32 {
+        self.sent.load(Ordering::SeqCst)
     }
 
     /// If the socket is full, pid 1 has yet to read of other kills, which fail the job as well.
     fn send(&self, reason: &str) {
-        _ = self.0.send(&reason.as_bytes()[..reason.len().min(REASON_BYTES_MAX)]);
+        self.sent.fetch_add(1, Ordering::SeqCst);
+        _ = self.socket.send(&reason.as_bytes()[..reason.len().min(REASON_BYTES_MAX)]);
     }
 
     /// It never waits.
     pub fn next(&self) -> Option<String> {
         let mut reason = [0; REASON_BYTES_MAX];
-        self.0.recv(&mut reason).ok().map(|bytes| String::from_utf8_lossy(&reason[..bytes]).into())
+        self.socket.recv(&mut reason).ok().map(|bytes| String::from_utf8_lossy(&reason[..bytes]).into())
     }
 }
 
 impl AsFd for KillNotices {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
+        self.socket.as_fd()
     }
 }
 

@@ -71,6 +71,7 @@ struct Tenant {
     memory_max: Option<ByteSize>,
     /// Takes the answers to [`Notice::WantsMemory`], once the job is traced.
     grants: Option<mpsc::Sender<Result<(), String>>>,
+    kill_notices: Arc<KillNotices>,
     shared_memory: JobFolder,
     /// Until the supervisor takes it.
     checkpoint: Option<Checkpoint>,
@@ -316,6 +317,7 @@ impl Tenant {
             freezer: None,
             sampler,
             deadline,
+            kill_notices: prepared.kill_notices.clone(),
             statuses_given: 0,
             delays: Curve::default(),
             largest_cache_bytes: 0,
@@ -394,6 +396,7 @@ impl Tenant {
             is_paging: demand.is_paging,
             report: JobReport {
                 mean_memory_bytes: mean_bytes.min(report.peak_memory_bytes),
+                oom_kills: self.kill_notices.sent(),
                 usage: Some(self.sampler.cpu_time()),
                 cpu_wait_seconds: self.sampler.cpu_wait().as_secs_f64(),
                 steps: self.steps.records(report.peak_memory_bytes),

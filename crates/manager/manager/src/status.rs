@@ -198,7 +198,7 @@ impl Survey<'_> {
             Some(MemberState::Draining) => NodeState::Draining,
             Some(MemberState::Suspected) if self.detector.sickness(name).is_some() => NodeState::Sick,
             Some(MemberState::Up)
-                if name.role == Role::Storage && !status.ready && status.warning.is_some() =>
+                if name.role != Role::Memory && !status.ready && status.warning.is_some() =>
             {
                 NodeState::Sick
             }

@@ -52,6 +52,11 @@ fn check_death(fault: impl Fn(&Rack), recovery: impl Fn(&Rack)) {
 }
 
 #[test]
+fn a_node_that_cannot_start_jobs_gives_them_back_and_leaves_service_until_it_can() {
+    crate::reproductions::assert_holds_with("stray_file_in_a_data_dir_fails_the_whole_queue", &[]);
+}
+
+#[test]
 fn the_jobs_of_a_crashed_node_die_within_five_seconds() {
     check_death(|rack| rack.kill("compute-0"), |rack| rack.start("compute-0"));
 }

@@ -54,7 +54,7 @@ impl Attempt {
         let resumes = checkpoint.is_some();
         let Spare { process, socket, init_socket } = match monitor.spares.take().await {
             Ok(spare) => spare,
-            Err(error) => return self.outcome(Err(error), false),
+            Err(error) => return self.outcome_of_the_nodes_fault(error),
         };
         monitor.memory.delegate(node.memory_id());
         let mut views = monitor.membership.watch();
@@ -217,6 +217,7 @@ impl Attempt {
             clock: self.job.clock.clone(),
             earlier_report: self.job.earlier.get().map(|it| it.report.clone()),
             oom_kills: Default::default(),
+            oom_kill_is_recorded: Default::default(),
             has_detailed_report: self.monitor.membership.view().version >= JobReport::DETAILS_SINCE,
             lock_holder: Default::default(),
             log_is_empty: false.into(),

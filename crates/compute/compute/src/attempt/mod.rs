@@ -1,6 +1,7 @@
 //! The life of one attempt, from the manager's order to its outcome.
 
 mod execution;
+mod readiness;
 
 use std::convert::Infallible;
 use std::os::fd::OwnedFd;
@@ -58,6 +59,9 @@ impl Attempt {
                 drop(attached);
                 if self.may_have_run {
                     self.stop_if_it_has_run().await;
+                }
+                if !self.await_readiness().await {
+                    return self.give_back().await;
                 }
                 let begun = async {
                     self.begin().await?;

@@ -23,6 +23,8 @@ pub struct Running {
     pub earlier_report: Option<JobReport>,
     /// How many of its processes have been killed here for want of memory, and the reason for the latest.
     pub oom_kills: Mutex<(u32, Option<String>)>,
+    /// It is set once the managers know that this sandbox has had such a kill.
+    pub oom_kill_is_recorded: tokio::sync::OnceCell<()>,
     /// The rack had [`JobReport::DETAILS_SINCE`] when the job came here.
     pub has_detailed_report: bool,
     pub lock_holder: Mutex<Option<LockHolder>>,
@@ -48,7 +50,8 @@ impl Running {
             delay_seconds: delays.delay_with(0).min(wall_seconds),
             miss_curve: delays.points_from(largest_cache_bytes),
             wall_seconds,
-            oom_kills: self.oom_kills.lock().0,
+            // The shim and pid 1 both tell of each kill, and either may be first.
+            oom_kills: self.oom_kills.lock().0.max(report.oom_kills),
             file_wait_seconds: self.files.waited().as_secs_f64(),
             usage: report.usage.map(|usage| Usage { file_read_bytes, file_written_bytes, ..usage }),
             ..report

@@ -33,6 +33,8 @@ use crate::sandbox::image::Image;
 
 const START_TIMEOUT: Duration = Duration::from_secs(30);
 const STARTS_MAX: usize = 3;
+/// A single failure may be a race with a change to the host, and does not take the node out of service.
+const FAILURES_OF_A_FAULT: u32 = 2;
 /// How long a shim that has been told to finish may take to exit.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
@@ -50,6 +52,8 @@ pub struct Spare {
 pub struct Spares {
     spawner: Arc<Spawner>,
     next: Mutex<JoinHandle<anyhow::Result<Spare>>>,
+    /// How many tries in a row have failed, and why the last did.
+    failures: Mutex<Option<(u32, String)>>,
 }
 
 struct Spawner {
@@ -83,16 +87,22 @@ impl Spares {
             cgroups,
             cpu_nanoseconds,
         });
-        Ok(Self { next: Mutex::new(tokio::spawn(spawner.clone().start())), spawner })
+        Ok(Self {
+            next: Mutex::new(tokio::spawn(spawner.clone().start())),
+            spawner,
+            failures: Mutex::default(),
+        })
     }
 
-    /// Lets go of a disk that the host has unmounted, which the image and the spare would keep until the next job.
-    pub async fn follow_the_hosts_mounts(&self) {
+    /// Finds out when the node ceases to be able to start jobs, and when it is able again. Also lets go of a disk that the
+    /// host has unmounted, which the image and the spare would keep until the next job.
+    pub async fn follow_the_host(&self) {
         let mut known = self.spawner.refresh_image().await.ok();
         loop {
             tokio::time::sleep(MOUNTS_INTERVAL).await;
             let build = self.spawner.refresh_image().await.ok();
-            if std::mem::replace(&mut known, build) != build
+            let has_changed = std::mem::replace(&mut known, build) != build;
+            if (has_changed || build.is_none() || self.failures.lock().is_some())
                 && let Ok(spare) = self.take().await
             {
                 spare.process.kill_and_reap().await;
@@ -100,8 +110,26 @@ impl Spares {
         }
     }
 
+    /// Why the node cannot start jobs.
+    pub fn fault(&self) -> Option<String> {
+        self.failures.lock().clone().filter(|&(count, _)| count >= FAILURES_OF_A_FAULT).map(|(_, why)| why)
+    }
+
+    /// Whether a job that began now is likely to get a spare.
+    pub async fn is_ready(&self) -> bool {
+        self.failures.lock().is_none() && self.spawner.refresh_image().await.is_ok()
+    }
+
     /// The caller must end the process.
     pub async fn take(&self) -> anyhow::Result<Spare> {
+        let spare = self.take_next().await;
+        let mut failures = self.failures.lock();
+        let count = failures.as_ref().map_or(0, |(count, _)| *count).saturating_add(1);
+        *failures = spare.as_ref().err().map(|error| (count, format!("{error:#}")));
+        spare
+    }
+
+    async fn take_next(&self) -> anyhow::Result<Spare> {
         let mut failure = anyhow!("they died while they waited");
         let image_build = self.spawner.refresh_image().await?;
         for _ in 0..STARTS_MAX {

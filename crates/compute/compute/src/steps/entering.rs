@@ -100,6 +100,10 @@ async fn run(
     if let Err(error) = running.files.check_saved().await {
         return Outcome::killed(JobState::Failed, lost_files(error));
     }
+    // The job must fail for a lost process even if this node does not live to the job's end.
+    if job.spec.sandbox_of.is_some() && running.report().oom_kills > 0 {
+        running.oom_kill_is_recorded.get_or_init(|| monitor.note_progress(job, running.report())).await;
+    }
     monitor.publish_files().await;
     visits::outcome_of(exit)
 }

@@ -37,6 +37,21 @@ impl Queue {
         }
     }
 
+    /// For a node that cannot start jobs, and has dropped this one before it began.
+    pub(super) fn take_back(&mut self, now: Timestamp, node: NodeId, attempt: AttemptId) {
+        if self.node_to_begin_on(attempt, ROOT) != Some(node) {
+            return;
+        }
+        let id = attempt.job;
+        match self.jobs[&id].stop.as_ref().map(|stop| Outcome::killed(stop.state, &stop.reason)) {
+            Some(outcome) => self.program_ended(now, node, attempt, outcome),
+            None => {
+                self.vacate(id);
+                self.return_to_queue(id);
+            }
+        }
+    }
+
     /// Ends those of the jobs that are still queued.
     pub(super) fn fail_queued(&mut self, now: Timestamp, jobs: Vec<JobId>, outcome: &Outcome) {
         for id in jobs {

@@ -29,8 +29,9 @@ mod unarchived;
 mod updating;
 
 use sk_protocol::ids::{AttemptId, JobId, NodeId};
-use sk_protocol::job::Timestamp;
+use sk_protocol::job::{JobState, Timestamp};
 use sk_protocol::storage::HighWater;
+use sk_protocol::version::Version;
 
 pub use commands::{Change, Command, Entry, RecordedEnd};
 pub use members::{Application, CAPACITY_BYTES_MAX, MemberChange, Members};
@@ -145,6 +146,11 @@ impl RackState {
             Command::Begin { node, attempt } => queue.begin(node, attempt)?,
             // What a fenced node's job wrote may not have been saved, so its word on how the job ended is void.
             Command::Ended { node, .. } if members.view.is_fenced(node) => {}
+            Command::Ended { node, attempt, outcome }
+                if outcome.state == JobState::Pending && members.view.version >= Version(16) =>
+            {
+                queue.take_back(now, node, attempt)
+            }
             Command::Ended { node, attempt, outcome } => {
                 queue.program_ended(now, node, attempt, outcome);
                 if queue.awaits_children(attempt) {

@@ -73,7 +73,12 @@ impl Queue {
             (self.sized_spec_of(&self.jobs[&child]), self.sized_spec_of(&self.jobs[&parent]));
         let counts =
             self.rack_version >= SINCE && own.is_step && own.resources.memory == parents.resources.memory;
-        let report = self.jobs[&child].end.as_ref().filter(|_| counts).and_then(|end| end.1.report.clone());
+        let job = &self.jobs[&child];
+        // If its node has failed, what that last told may be all that is known of a kill for want of memory.
+        let last_told = job.start.as_ref().filter(|_| self.rack_version >= Resources::GROWTH_SINCE);
+        let last_told = last_told.and_then(|start| start.report.as_deref());
+        let report = job.end.as_ref().and_then(|end| end.1.report.as_ref().or(last_told));
+        let report = report.filter(|_| counts).cloned();
         if let Some((report, start)) = report.zip(self.job_mut(parent).start.as_mut()) {
             match &mut start.peaks_elsewhere {
                 Some(peaks) => JobReport::cover(peaks, &report),

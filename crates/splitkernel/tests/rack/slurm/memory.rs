@@ -142,6 +142,19 @@ fn a_kill_counts_after_a_move_and_on_another_node() {
 }
 
 #[test]
+fn a_kill_on_another_node_counts_though_that_node_fails_afterwards() {
+    let login = Login::up("--compute 2");
+    let script =
+        "srun sh -c '[ $SLURM_PROCID = 0 ] || { echo $SLURMD_NODENAME > node; tail /dev/zero | wc -l; }'
+        touch stepped; await go";
+    let id = login.submit_hogs("-N 2 --mem 64M", script);
+    login.wait_for_file("stepped");
+    login.rack.kill(login.read("node").trim());
+    login.shell("touch go");
+    assert_eq!(login.end_of(&id), "OUT_OF_MEMORY");
+}
+
+#[test]
 fn scontrol_changes_the_memory_of_a_queued_job_and_raises_that_of_a_running_one() {
     let login = Login::up("--compute 2");
     let script = "echo $SLURM_MEM_PER_NODE; touch began; await go
@@ -209,6 +222,23 @@ fn a_job_that_cannot_grow_yet_waits_for_the_managers_and_for_room() {
     wait_until("it has all that its user may", || login.memory_mib_of(&id) == 80);
     login.shell("touch release");
     assert_eq!(login.end_of(&holder), "COMPLETED");
+    assert_eq!(login.result_of(&id), ("COMPLETED".into(), "0\n".into()));
+}
+
+#[test]
+fn a_job_that_is_to_grow_outwaits_a_memory_node_that_is_away_beyond_the_grace_time() {
+    let login = Login::up("--compute 1 --memory 2");
+    login.rack.reconfigure(|config| config.grace_seconds = 6);
+    let id =
+        login.submit_hogs("--mem 64M --mem-max 1G", "touch began; await go; hog 200; echo $?; touch over");
+    login.wait_for_file("began");
+    login.rack.kill("memory-1");
+    wait_until("the rack starts no jobs", || login.rack.json("status")["admitting"] == false);
+    login.shell("touch go");
+    // It asks once a second at most.
+    let asks = || login.rack.log("compute-0").matches("a job asks for more memory").count();
+    wait_until("the grace time is over", || asks() >= 10 || login.path("over").exists());
+    login.rack.start("memory-1");
     assert_eq!(login.result_of(&id), ("COMPLETED".into(), "0\n".into()));
 }
 
