@@ -12,7 +12,10 @@
 **Not taken.** Slurm's submitter sets a variable and its node only corrects it. Here the submitter lists the variables to omit, or a job that was queued before the upgrade would lose one that it had asked for.
 Slurm also refuses `--mem` on the command line beside `--mem-per-cpu` in the script. We keep accepting that, since the manual promised that the command line wins, and refusing it would help nobody.
 
-**What remains.** `State` never says who cancelled a job, and `ExitCode` keeps a code above 127, from which Slurm takes 128.
+Two more were mended later, by `src/sacct/print.c`: `sacct` gives `CANCELLED by UID` for a job that a user has cancelled, and takes 128 off an exit code above 127.
+`only_sacct_names_who_cancelled_a_job_and_takes_128_off_a_high_exit_code` checks them.
+
+**What remains.** A step's line never says who cancelled it.
 
 **Test.** Four tests at the end of `slurm/values.rs`, which fail with 0.4.0.
 

@@ -268,7 +268,7 @@ fn jobs_that_end_while_a_manager_is_away_keep_their_ends_when_the_rack_goes_on_f
 
     rack.cli(&format!("wait {completed} {unknown}")).succeeded();
     let states = rack.cli(&format!("sacct -nPXD -o State -j {completed},{cleanup},{cancelled}")).succeeded();
-    assert_eq!(states, "COMPLETED\nCANCELLED\nCANCELLED\n");
+    assert_eq!(states, "COMPLETED\nCANCELLED\nCANCELLED by 0\n");
     assert_eq!(rack.shell("", "cat /rack/runs"), "ran\n");
     assert_eq!(rack.cli(&format!("logs {unknown}")).succeeded(), "the result\n");
 }
@@ -308,7 +308,7 @@ fn a_job_that_is_still_stopping_stays_cancelled_when_the_rack_goes_on_from_a_man
 
     let states = || rack.cli(&format!("sacct -nPXD -o State -j {job}")).succeeded();
     wait_until("the attempt has ended", || !["RUNNING\n", "COMPLETING\n"].contains(&&*states()));
-    assert_eq!(states(), "CANCELLED\n");
+    assert_eq!(states(), "CANCELLED by 0\n");
 }
 
 /// `after_its_end` is given the job that has run, before the managers forget that.

@@ -74,7 +74,10 @@ pub const FIELDS: &[Field<Row>] = &[
     field('Q', &["Priority", "PriorityLong"], "PRIORITY", |row| row.of_job(priority(row.job.queueing))),
     field(' ', &["Cluster"], "CLUSTER", |_| sk_protocol::job::CLUSTER_NAME.into()),
     field('b', &["Gres", "tres-per-node"], "TRES_PER_NODE", |_| "N/A".into()),
-    field('T', &["State"], "STATE", |row| state_name(&row.job)),
+    field('T', &["State"], "STATE", |row| match row.canceller() {
+        Some(uid) => format!("CANCELLED by {uid}"),
+        None => state_name(&row.job),
+    }),
     field('t', &["StateCompact"], "ST", |row| {
         STATE_CODES.iter().find(|(state, _)| *state == row.job.state).map_or("", |(_, code)| code).into()
     }),
@@ -93,6 +96,8 @@ pub const FIELDS: &[Field<Row>] = &[
         row.job.nodes().next().map_or("n/a".into(), |it| it.to_string())
     }),
     field(' ', &["ExitCode", "exit_code"], "EXIT_CODE", |row| match row.job.exit_of_process() {
+        // Of Slurm's commands, only `sacct` takes off what a shell adds for a signal.
+        Some(Exit::Code(code @ 128..)) if row.is_for_accounting => format!("{}:0", code - 128),
         Some(Exit::Code(code)) => format!("{code}:0"),
         Some(Exit::Signal(signal)) => format!("0:{signal}"),
         None => "0:0".into(),
@@ -229,6 +234,13 @@ impl Row {
     pub fn new(job: JobInfo, is_for_accounting: bool) -> Self {
         let (id, shows_deadline) = (JobName::of(&job).to_string(), !is_for_accounting);
         Self { id, job, is_for_accounting, shows_deadline, units: None, step: None }
+    }
+
+    /// The user who cancelled the job, whom `sacct` names in the job's own line.
+    fn canceller(&self) -> Option<u32> {
+        let Self { job, step: None, is_for_accounting: true, .. } = self else { return None };
+        let reason = job.reason.as_deref().filter(|_| job.state == JobState::Cancelled && !is_requeued(job));
+        reason?.strip_prefix("it was cancelled by user ")?.parse().ok()
     }
 
     pub fn raw_id(&self) -> String {

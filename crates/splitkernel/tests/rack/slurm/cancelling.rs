@@ -10,7 +10,7 @@ fn no_job_starts_because_one_that_is_cancelled_with_it_has_ended() {
         let first = login.sbatch(&format!("-d afterok:{running}"), "true");
         let second = login.sbatch(&format!("-d afterany:{first}"), "true");
         login.shell(&format!("{cancel} {first} {second}"));
-        assert_eq!(login.shell(&format!("sacct -nPX -j {second} -o State,Start")), "CANCELLED|None");
+        assert_eq!(login.shell(&format!("sacct -nPX -j {second} -o State,Start")), "CANCELLED by 0|None");
     }
 }
 
@@ -97,6 +97,6 @@ fn jobs_that_wait_behind_one_that_is_cancelled_with_them_never_start() {
     login.shell(&format!("scontrol release {small}; scancel -t PENDING"));
     assert_eq!(
         login.shell(&format!("sacct -nPX -j {small} -o State,Start,ExitCode | uniq")),
-        "CANCELLED|None|0:0"
+        "CANCELLED by 0|None|0:0"
     );
 }

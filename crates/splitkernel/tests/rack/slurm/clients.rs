@@ -52,7 +52,7 @@ fn reportseff_gives_the_share_of_its_memory_that_a_job_used() {
 fn submitit_runs_arrays_and_tasks_and_resumes_from_a_checkpoint() {
     let login = Login::up("--compute 2");
     let output = run(&login, "workflow.py", include_str!("with_submitit.py"), "python workflow.py");
-    assert_eq!(output, "[0, 1, 4]\n[(0, 0), (1, 1)]\nresumed at 41\nCANCELLED");
+    assert_eq!(output, "[0, 1, 4]\n[(0, 0), (1, 1)]\nresumed at 41\nCANCELLED by 0");
 }
 
 /// This rack is outside `/tmp`, so the paths of its files reach the jobs in another way.
@@ -97,7 +97,7 @@ fn batchtools_maps_a_function_over_jobs_and_kills_one() {
     let output = run(&login, "workflow.R", include_str!("with_batchtools.R"), "Rscript workflow.R");
     assert_eq!(output, "TRUE 1 4\nkilled 1");
     sk_testkit::wait_until("the last job has ended", || login.shell("squeue -h").is_empty());
-    assert_eq!(login.shell("sacct -nPX -o State"), "COMPLETED\nCOMPLETED\nCANCELLED");
+    assert_eq!(login.shell("sacct -nPX -o State"), "COMPLETED\nCOMPLETED\nCANCELLED by 0");
 }
 
 #[test]

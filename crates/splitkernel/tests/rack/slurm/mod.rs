@@ -88,10 +88,10 @@ impl Login {
         output
     }
 
-    /// Waits for a job, and gives its state.
+    /// Waits for a job, and gives its state, without who cancelled it.
     fn end_of(&self, id: &str) -> String {
         self.rack.cli(&format!("wait {id}"));
-        self.shell(&format!("sacct -nPX -j {id} -o State"))
+        self.shell(&format!("sacct -nPX -j {id} -o State")).replace("CANCELLED by 0", "CANCELLED")
     }
 
     /// Empty if it is missing.

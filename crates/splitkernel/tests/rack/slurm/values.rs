@@ -150,6 +150,19 @@ fn sacct_gives_slurms_forms_for_a_job_that_has_not_run() {
 }
 
 #[test]
+fn only_sacct_names_who_cancelled_a_job_and_takes_128_off_a_high_exit_code() {
+    let login = Login::up("--compute 1");
+    let [failed, cancelled] = ["", "--hold"].map(|options| login.sbatch(options, "exit 137"));
+    let dependent = login.sbatch(&format!("-d afterok:{cancelled}"), "true");
+    login.shell(&format!("scancel {cancelled}"));
+    [&failed, &dependent].iter().for_each(|job| _ = login.end_of(job));
+    assert_eq!(login.shell("sacct -nPX -o State,ExitCode"), "FAILED|9:0\nCANCELLED by 0|0:0\nCANCELLED|0:0");
+    assert_eq!(login.shell(&format!("sacct -nX -j {cancelled} -o State")), "CANCELLED+");
+    assert_eq!(login.shell(&format!("squeue -h -t all -j {cancelled} -o %T")), "CANCELLED");
+    assert!(login.shell(&format!("scontrol show job {failed}")).contains("ExitCode=137:0"));
+}
+
+#[test]
 fn a_job_has_30_seconds_between_sigterm_and_sigkill_unless_the_operator_says_otherwise() {
     let config = Login::up("--compute 1").shell("scontrol show config");
     assert!(
