@@ -3,15 +3,15 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use sk_membership::ManagerError;
+use sk_protocol::archive::RecordFilter;
 use sk_protocol::ids::JobId;
 use sk_protocol::job::JobInfo;
 use sk_protocol::manager::JobFilter;
 
-use super::Queue;
-use super::archived::Records;
 use super::syntax::JobName;
+use super::{NoRecord, Queue};
 
 /// Its answers are as of the first question about each id.
 pub struct Lookup<'a> {
@@ -23,18 +23,18 @@ pub struct Lookup<'a> {
 }
 
 /// A job, or the tasks of an array.
-pub(super) struct Tasks {
+struct Tasks {
     jobs: Vec<JobInfo>,
     places_by_index: HashMap<u32, usize>,
 }
 
 impl Tasks {
-    pub fn new(jobs: Vec<JobInfo>) -> Self {
+    fn new(jobs: Vec<JobInfo>) -> Self {
         let places = jobs.iter().enumerate().filter_map(|(place, job)| Some((job.array_task?.index, place)));
         Self { places_by_index: places.collect(), jobs }
     }
 
-    pub fn named(&self, name: JobName) -> &[JobInfo] {
+    fn named(&self, name: JobName) -> &[JobInfo] {
         let Some(index) = name.array_index else { return &self.jobs };
         self.places_by_index.get(&index).map_or(&[], |&place| &self.jobs[place..=place])
     }
@@ -82,7 +82,51 @@ impl<'a> Lookup<'a> {
         }
         match self.archived.entry(name.id) {
             Entry::Occupied(known) => known.get().named(name),
-            Entry::Vacant(place) => place.insert(self.queue.recall(name.id).await?).named(name),
+            Entry::Vacant(place) => place.insert(Records::fetch(self.queue, name.id).await?).named(name),
         }
+    }
+}
+
+/// What the archive has of a job or an array.
+struct Records {
+    /// The last attempt of each.
+    latest: Tasks,
+    array_tasks: usize,
+    may_be_incomplete: bool,
+}
+
+impl Records {
+    async fn fetch(queue: &Queue, id: JobId) -> Result<Self> {
+        let found =
+            queue.archive()?.find(&RecordFilter { jobs: vec![id], ..RecordFilter::default() }).await?;
+        if let Some(why) = found.unreadable.first() {
+            bail!("job {id}: {why}");
+        }
+        let attempts = found.attempts.chunk_by(|a, b| a.job.attempt.job == b.job.attempt.job);
+        Ok(Self {
+            latest: Tasks::new(attempts.filter_map(<[_]>::last).map(|it| it.job.clone()).collect()),
+            array_tasks: found.attempts.first().map_or(0, |it| it.array_tasks as usize),
+            may_be_incomplete: found.missing_until.is_some(),
+        })
+    }
+
+    fn named(&self, name: JobName) -> Result<Vec<JobInfo>> {
+        let jobs = self.latest.named(name);
+        let Some(first) = jobs.first() else {
+            let or_expired =
+                if self.may_be_incomplete { ", or its record has expired or was lost" } else { "" };
+            bail!(NoRecord(format!(
+                "you have no job {name}{or_expired}; `splitkernel jobs` lists your latest"
+            )))
+        };
+        let is_whole_array =
+            name.array_index.is_none() && first.array_task.is_some_and(|it| it.array == name.id);
+        ensure!(
+            !is_whole_array || jobs.len() >= self.array_tasks,
+            "only {} of the {} tasks of array {name} still have a record; `sacct -j {name}` lists those",
+            jobs.len(),
+            self.array_tasks
+        );
+        Ok(jobs.to_vec())
     }
 }

@@ -116,6 +116,11 @@ impl Queue {
         Lookup::new(self).find(name).await
     }
 
+    /// Like [`Queue::find`], but it also gives jobs that ended long ago.
+    pub async fn find_or_recall(&self, name: JobName) -> Result<Vec<JobInfo>> {
+        Lookup::new(self).find_or_recall(name).await
+    }
+
     /// Cancels at one moment those of the jobs that are still in one of the `states`, or all if that list is empty.
     pub async fn cancel(&self, mut jobs: Vec<JobInfo>, states: &[JobState]) -> Result<()> {
         jobs.sort_by_cached_key(turn_to_be_cancelled);

@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::process::ExitStatusExt;
 
-use sk_testkit::Rack;
+use sk_testkit::{Rack, wait_until};
 
 #[test]
 fn memory_and_cpus_follow_the_request_wherever_programs_look() {
@@ -87,8 +87,10 @@ fn a_compute_node_refuses_to_hide_a_folder_that_is_a_data_dir_only_on_another_ma
     assert_eq!(list().succeeded(), "");
 
     fs::write(&input, "").unwrap();
-    let job = list();
-    assert!(!job.status.success() && job.stderr.contains(&advice), "{job:?}");
+    let job = crate::batch::submit(&rack, "", &format!("ls {}", folder.path().display()));
+    wait_until("the node says why", || rack.json("status")["problems"].to_string().contains(&advice));
+    wait_until("the job is in the queue", || crate::batch::field(&rack, &job, "state") == "PENDING");
+    rack.cli(&format!("cancel {job}")).succeeded();
     rack.kill("compute-0");
     let node = rack.cli("node compute-0");
     assert!(!node.status.success() && node.stderr.contains(&advice), "{node:?}");
