@@ -52,7 +52,7 @@ fn reportseff_gives_the_share_of_its_memory_that_a_job_used() {
 fn submitit_runs_arrays_and_tasks_and_resumes_from_a_checkpoint() {
     let login = Login::up("--compute 2");
     let output = run(&login, "workflow.py", include_str!("with_submitit.py"), "python workflow.py");
-    assert_eq!(output, "[0, 1, 4]\n[(0, 0), (1, 1)]\nresumed at 41\nCANCELLED by 0");
+    assert_eq!(output, "[0, 1, 4]\n[(0, 0), (1, 1)]\nresumed at 41\nCANCELLED");
 }
 
 /// This rack is outside `/tmp`, so the paths of its files reach the jobs in another way.

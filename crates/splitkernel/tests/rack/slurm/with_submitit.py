@@ -40,4 +40,5 @@ print(job.result())
 
 job = executor(slurm_dependency=f"afternotok:{job.job_id}").submit(place)
 job.cancel()
-print(job.get_info(mode="force")["State"])
+# Its dependency may have cancelled it first, and then no user is named.
+print(job.get_info(mode="force")["State"].removesuffix(" by 0"))
