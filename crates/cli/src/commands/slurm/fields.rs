@@ -97,7 +97,7 @@ pub const FIELDS: &[Field<Row>] = &[
     }),
     field(' ', &["ExitCode", "exit_code"], "EXIT_CODE", |row| match row.job.exit_of_process() {
         // Of Slurm's commands, only `sacct` takes off what a shell adds for a signal.
-        Some(Exit::Code(code @ 128..)) if row.is_for_accounting => format!("{}:0", code - 128),
+        Some(Exit::Code(code @ 128..)) if row.is_for_sacct() => format!("{}:0", code - 128),
         Some(Exit::Code(code)) => format!("{code}:0"),
         Some(Exit::Signal(signal)) => format!("0:{signal}"),
         None => "0:0".into(),
@@ -236,9 +236,14 @@ impl Row {
         Self { id, job, is_for_accounting, shows_deadline, units: None, step: None }
     }
 
+    /// `scontrol` writes most values as the accounts do, but shows deadlines.
+    fn is_for_sacct(&self) -> bool {
+        self.is_for_accounting && !self.shows_deadline
+    }
+
     /// The user who cancelled the job, whom `sacct` names in the job's own line.
     fn canceller(&self) -> Option<u32> {
-        let Self { job, step: None, is_for_accounting: true, .. } = self else { return None };
+        let job = Some(&self.job).filter(|_| self.is_for_sacct() && self.step.is_none())?;
         let reason = job.reason.as_deref().filter(|_| job.state == JobState::Cancelled && !is_requeued(job));
         reason?.strip_prefix("it was cancelled by user ")?.parse().ok()
     }

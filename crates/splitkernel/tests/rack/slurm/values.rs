@@ -160,6 +160,7 @@ fn only_sacct_names_who_cancelled_a_job_and_takes_128_off_a_high_exit_code() {
     assert_eq!(login.shell(&format!("sacct -nX -j {cancelled} -o State")), "CANCELLED+");
     assert_eq!(login.shell(&format!("squeue -h -t all -j {cancelled} -o %T")), "CANCELLED");
     assert!(login.shell(&format!("scontrol show job {failed}")).contains("ExitCode=137:0"));
+    assert!(!login.shell(&format!("scontrol show job {cancelled}")).contains("CANCELLED by"));
 }
 
 #[test]
