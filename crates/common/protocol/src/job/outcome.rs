@@ -17,6 +17,7 @@ const LOST_A_PROCESS: &str =
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Outcome {
     /// One of the states that [`JobState::has_ended`]. Lost memory counts as `NodeFail`, and so requeues.
+    /// Since version 16, `Pending` gives back a job that has not begun, and the managers queue the same attempt again.
     pub state: JobState,
     pub exit: Exit,
     /// In plain words, if it was the rack that ended the job.
