@@ -130,7 +130,7 @@ pub enum Request {
         limit_seconds: Option<u64>,
     },
     /// The job has outgrown its reservation, and has a `--mem-max`. It gets up to `wanted`, and the answer is the job as
-    /// it then is. A refusal says why there is no more room for now.
+    /// it then is. A refusal says why there is no more room for now. During an outage it is neither given more nor refused.
     GrowMemory {
         node: NodeId,
         attempt: AttemptId,
