@@ -97,7 +97,7 @@ fn batchtools_maps_a_function_over_jobs_and_kills_one() {
     let output = run(&login, "workflow.R", include_str!("with_batchtools.R"), "Rscript workflow.R");
     assert_eq!(output, "TRUE 1 4\nkilled 1");
     sk_testkit::wait_until("the last job has ended", || login.shell("squeue -h").is_empty());
-    assert_eq!(login.shell("sacct -nPX -o State"), "COMPLETED\nCOMPLETED\nCANCELLED");
+    assert_eq!(login.shell("sacct -nPX -o State"), "COMPLETED\nCOMPLETED\nCANCELLED by 0");
 }
 
 #[test]
