@@ -23,7 +23,7 @@ There were four smaller ways to the same end. The simulator found the first, and
 
 **Fix.** [The manual](../../docs/internals/memory.md#when-the-last-holder-fails) has the steps. A job whose pages are really gone is now killed at once, and its message names only fenced nodes.
 
-**Test.** `no_number_of_false_verdicts_lets_the_loss_of_one_node_lose_a_page`, `scripts/plant-bugs recovery`, `pages_outlive_one_loss_though_every_other_memory_node_is_suspected_in_turn`
+**Test.** `no_number_of_false_verdicts_lets_the_loss_of_one_node_lose_a_page`, `scripts/plant-bugs recovery`, `pages_on_a_suspected_node_outlive_the_loss_of_a_holder_whose_heir_has_no_tables`
 and `a_job_that_has_lost_pages_ends_though_it_reads_none_and_hears_only_of_nodes_that_failed`.
 
 **Cost.** If a group's holder fails while its other node is silent or cut from the heir, some writes to it wait until that node answers or is fenced. A job with lost pages is killed even if it would never have read them.

@@ -1,38 +1,26 @@
 //! Jobs whose groups lose their last holder, with and without other nodes that still have the pages.
 
+use std::time::Duration;
+
 use sk_testkit::{Rack, wait_until};
 
-use crate::memory_faults::{assert_right, slow_down_repair, start_evicted_keeper, start_keeper};
+use crate::memory_faults::{assert_right, slow_down_repair, start_evicted_keeper};
 
-fn freeze_until_suspected(rack: &Rack, node: &str) {
-    rack.freeze(node);
-    wait_until("it is missed", || rack.node(node).state != "up");
-}
-
-fn wake(rack: &Rack, node: &str) {
-    rack.resume(node);
-    rack.wait_for_state(node, "up");
-}
-
-/// The groups of the first two nodes get incoming nodes that the silent second one can give no tables.
+/// The second node falls silent just before the first is suspected, so it can give the incoming node no tables.
 #[test]
-fn pages_outlive_one_loss_though_every_other_memory_node_is_suspected_in_turn() {
-    let rack = slow_down_repair(Rack::up("--memory 4"));
-    let before = start_keeper(&rack);
-    freeze_until_suspected(&rack, "memory-0");
-    let during = start_keeper(&rack);
-    wake(&rack, "memory-0");
-    freeze_until_suspected(&rack, "memory-1");
-    for node in ["memory-2", "memory-3"] {
-        freeze_until_suspected(&rack, node);
-        wake(&rack, node);
-    }
+fn pages_on_a_suspected_node_outlive_the_loss_of_a_holder_whose_heir_has_no_tables() {
+    let rack = slow_down_repair(Rack::up("--memory 3"));
+    let mut job = start_evicted_keeper(&rack);
+    rack.freeze("memory-0");
+    std::thread::sleep(Duration::from_millis(500));
+    rack.freeze("memory-1");
+    wait_until("the first is missed", || rack.node("memory-0").state != "up");
     rack.kill("memory-1");
     rack.wait_for_state("memory-1", "down");
-    for mut job in [before, during] {
-        assert_right(&mut job);
-        assert_right(&mut job);
-    }
+    rack.resume("memory-0");
+    rack.wait_for_state("memory-0", "up");
+    assert_right(&mut job);
+    assert_right(&mut job);
 }
 
 #[test]
