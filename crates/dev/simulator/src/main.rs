@@ -174,6 +174,13 @@ mod tests {
     }
 
     #[test]
+    fn a_node_that_has_missed_a_checkpoint_keeps_its_pages_when_the_job_dies() {
+        for seed in [22_318, 30_326] {
+            run_seeds(Subject::Memory, seed..seed + 1).unwrap();
+        }
+    }
+
+    #[test]
     fn a_job_that_resumes_as_a_repair_ends_outlives_the_loss_of_the_other_holder() {
         run_seeds(Subject::Memory, 180_760_810..180_760_811).unwrap();
     }

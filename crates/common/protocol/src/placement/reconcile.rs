@@ -224,7 +224,7 @@ impl<'a> Rack<'a> {
     fn relieve_incoming(&mut self, id: GroupId, group: &mut Group) {
         let Some(full) = group.incoming.filter(|&node| self.pressure(node) == Pressure::Full) else { return };
         let has_room_elsewhere =
-            self.roomiest(id, group, None).is_some_and(|node| self.pressure(node) < Pressure::Full);
+            self.roomiest(id, group, None).is_some_and(|node| !self.lacks_room(group, node));
         if let Some(source) = group.leaving.take() {
             self.share(source).groups += 1;
             self.share(source).leaving -= 1;
@@ -233,6 +233,12 @@ impl<'a> Rack<'a> {
         }
         self.share(full).groups -= 1;
         self.drop_incoming(group);
+    }
+
+    /// A nearly full node that has been the incoming one before would fill again, and the group would go round for ever.
+    fn lacks_room(&self, group: &Group, node: NodeId) -> bool {
+        let has_tried = group.former.contains(&node) && !group.failed.contains(&node.name);
+        self.pressure(node) >= if has_tried { Pressure::High } else { Pressure::Full }
     }
 
     /// Writes wait for a full holder, so this does not wait for repair elsewhere, as balance does.
@@ -277,8 +283,7 @@ impl<'a> Rack<'a> {
             let returned = group.former.iter().copied().find(|&node| self.is_back(node));
             let returned = returned.filter(|&node| self.is_in_reach(group, node));
             let choices = returned.into_iter().chain(self.roomiest(id, group, None));
-            let crowds =
-                |&node: &NodeId| (self.pressure(node) >= Pressure::Full, self.would_crowd(group, None, node));
+            let crowds = |&node: &NodeId| (self.lacks_room(group, node), self.would_crowd(group, None, node));
             let Some(node) = choices.min_by_key(crowds).or_else(|| self.last_resort(group)) else { return };
             self.share(node).groups += 1;
             if group.holders.is_empty() {
@@ -347,7 +352,7 @@ impl<'a> Rack<'a> {
             .filter(|(node, _)| self.is_in_reach(group, **node))
             .min_by_key(|(node, share)| {
                 (
-                    share.room.pressure >= Pressure::Full,
+                    self.lacks_room(group, **node),
                     self.would_crowd(group, leaving, **node),
                     share.room.pressure.max(Pressure::Spilling),
                     share.load(1),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sk_memory::store::Shard;
 use sk_memory_client::MemoryLost;
-use sk_protocol::ids::{Epoch, NodeId};
+use sk_protocol::ids::{Epoch, NodeId, Role};
 use sk_protocol::memory::{Downstream, JobKey, Usage};
 use sk_protocol::page::PageVersion;
 use sk_protocol::placement::{COPIES, GroupId};
@@ -56,11 +56,17 @@ impl World {
         if std::mem::replace(&mut self.history.last_map, view.placement.epoch) == view.placement.epoch {
             return;
         }
+        let alive = view
+            .members
+            .iter()
+            .filter(|(name, it)| name.role == Role::Memory && it.state != MemberState::Fenced);
+        // No link between memory nodes is cut in these seeds, so it takes two suspects to leave a group no second node.
+        let may_be_alone = !self.faults.has_false_verdicts || alive.count() <= COPIES;
         for (id, group) in view.placement.iter() {
             if group.changed == view.placement.epoch {
                 self.trace(format_args!("group {id} is now {group:?}"));
             }
-            if group.chain().count() < COPIES {
+            if group.chain().count() < COPIES && may_be_alone {
                 self.history.last_alone.insert(id, view.placement.epoch);
             }
         }
@@ -114,7 +120,7 @@ impl World {
         if is_fenced || self.may_be_lost(job, group, page) {
             Ok(())
         } else {
-            Err(format!("{page:?} was given up: {loss}"))
+            Err(format!("{page:?} of {job:?}, in group {group}, was given up: {loss}"))
         }
     }
 

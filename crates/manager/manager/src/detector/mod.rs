@@ -206,7 +206,7 @@ impl Detector {
                     && !self.probation.is_behind(node)
                     && !self.blame.contains_key(&name);
                 changes.extend(progress(node, status, members, is_in_service));
-                changes.extend(self.judge_routes(node, member));
+                changes.extend(self.judge_routes(node, member, members));
                 match standing {
                     Some(MemberChange::Suspect(_)) if name.role == Role::Memory => sick.extend(standing),
                     _ => changes.extend(standing),
@@ -326,7 +326,7 @@ impl Detector {
 
     /// A sick memory node may be left with a last copy, which must then go to a node that it can reach. And one that
     /// stays in service though a compute node cannot reach it must not head chains.
-    fn judge_routes(&self, node: NodeId, member: &Member) -> Option<MemberChange> {
+    fn judge_routes(&self, node: NodeId, member: &Member, members: &Members) -> Option<MemberChange> {
         let applies = node.name.role == Role::Memory && member.state == MemberState::Suspected;
         let ends = self
             .bad_links
@@ -334,7 +334,16 @@ impl Detector {
             .filter(|_| applies)
             .filter_map(|link| Some((link, link.other_end(node.name)?)));
         let is_cut = |(link, peer): &(&BadLink, NodeName)| peer.role == Role::Memory && link.is_cut;
-        let mut cut_from: BTreeSet<_> = ends.filter(is_cut).map(|(_, peer)| peer).collect();
+        let cuts: Vec<_> = ends.filter(is_cut).collect();
+        // Complaints outlast a pause. So only lasting ones count where they could leave writes with one copy.
+        let is_missed =
+            |(other, _): (NodeId, _)| other == node || cuts.iter().any(|&(_, peer)| peer == other.name);
+        let usable = || members.usable(Role::Memory);
+        let may_cost_a_copy = !cuts.is_empty() && (usable().count() < COPIES || usable().all(is_missed));
+        let is_proven = |(link, peer): &(&BadLink, NodeName)| {
+            !may_cost_a_copy || self.is_lasting(link) || member.cut_from.contains(peer)
+        };
+        let mut cut_from: BTreeSet<_> = cuts.into_iter().filter(is_proven).map(|(_, peer)| peer).collect();
         let detours = blame::detours(&self.bad_links, &self.blame).filter(|link| {
             link.accused == node.name && (self.is_lasting(link) || member.cut_from.contains(&link.reporter))
         });

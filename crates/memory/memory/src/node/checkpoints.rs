@@ -16,14 +16,16 @@ fn has_died(view: &RackView, job: JobKey) -> bool {
     view.checkpoints.contains(&job) && view.is_fenced(job.owner)
 }
 
-/// Drops what no attempt of the job can use any more. Its reservation may have gone to another job.
-pub(super) fn trim_if_dead<F: Page>(view: &RackView, job: JobKey, shard: &mut Shard<F>) {
-    if has_died(view, job) {
+/// Drops what no attempt of the job can use any more. Its reservation may have gone to another job. Says whether it is dead.
+pub(super) fn trim_if_dead<F: Page>(view: &RackView, job: JobKey, shard: &mut Shard<F>) -> bool {
+    let (is_dead, is_requeued) = (has_died(view, job), view.requeued.contains(&job));
+    if is_dead {
         shard.drop_live_spaces();
     }
-    if view.requeued.contains(&job) {
+    if is_requeued {
         shard.forget_checkpoint(Generation::PINNED);
     }
+    is_dead || is_requeued
 }
 
 impl<F: Page> Node<F> {
@@ -31,12 +33,19 @@ impl<F: Page> Node<F> {
     pub(super) fn free_jobs_that_have_died_since(&mut self, earlier: &RackView) {
         let jobs = self.view.checkpoints.iter().copied();
         let died = jobs.filter(|&job| has_died(&self.view, job) && !earlier.is_fenced(job.owner));
-        for job in died.chain(self.view.requeued.difference(&earlier.requeued).copied()) {
-            for group in self.store.groups() {
-                self.store
-                    .shards_mut(group)
-                    .entry(job)
-                    .and_modify(|shard| trim_if_dead(&self.view, job, shard));
+        let jobs: Vec<_> = died.chain(self.view.requeued.difference(&earlier.requeued).copied()).collect();
+        if !jobs.is_empty() {
+            self.store.groups().for_each(|group| self.trim_dead_jobs(group, |job| jobs.contains(&job)));
+        }
+    }
+
+    /// A node that has missed changes does so only when it has caught up. It may know a checkpoint's pages as live ones.
+    pub(super) fn trim_dead_jobs(&mut self, group: GroupId, is_chosen: impl Fn(JobKey) -> bool) {
+        if !self.has_all_tables(group) {
+            return;
+        }
+        for (&job, shard) in self.store.shards_mut(group).iter_mut().filter(|(job, _)| is_chosen(**job)) {
+            if trim_if_dead(&self.view, job, shard) {
                 self.handovers.get_mut(&group).map(|progress| progress.remove(&job));
             }
         }
@@ -45,7 +54,8 @@ impl<F: Page> Node<F> {
     /// A full node does this before it ends any job. The writers' own `Forget` would wait behind the refused writes.
     pub(super) fn drop_checkpoints(&mut self) {
         let mut changed = Vec::new();
-        for group in self.store.groups() {
+        // Where we have missed changes, a job may have resumed from the checkpoint.
+        for group in self.store.groups().filter(|&group| self.has_all_tables(group)) {
             for shard in
                 self.store.shards_mut(group).values_mut().filter(|shard| shard.has_standby_checkpoints())
             {

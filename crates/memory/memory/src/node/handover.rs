@@ -154,7 +154,9 @@ impl<F: Page> Node<F> {
         }
         shard.add_image_part(tables, shards.get(&job));
         if is_last {
-            trim_if_dead(&self.view, job, &mut shard);
+            if !is_donated {
+                trim_if_dead(&self.view, job, &mut shard);
+            }
             // A resumed or moved job's first change names its pages without carrying them. This node may have reported
             // the group as filled already, so it must take them from the job's earlier stay, and not wait for a pull.
             // An heir's own shard may also have taken writes since the first part came.
@@ -186,6 +188,7 @@ impl<F: Page> Node<F> {
         self.store.shards_mut(group).retain(|job, _| jobs.contains(job));
         self.described.insert(group);
         self.free_ended_jobs(group);
+        self.trim_dead_jobs(group, |_| true);
         self.reopen_handover(group);
     }
 

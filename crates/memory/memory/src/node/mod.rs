@@ -114,7 +114,6 @@ impl<F: Page> Node<F> {
         let awaited: Vec<_> = self.store.groups().filter(|&group| self.awaits_donors(group)).collect();
         let earlier = std::mem::replace(&mut self.view, view.clone());
         let known = earlier.placement.epoch;
-        self.free_jobs_that_have_died_since(&earlier);
         self.writers.forget(|node| view.is_fenced(node));
         self.arriving.retain(|&(group, _, job), _| {
             view.placement.group(group).changed <= known && !view.is_abandoned(job)
@@ -127,9 +126,10 @@ impl<F: Page> Node<F> {
             }
             self.free_ended_jobs(id);
         }
+        self.free_jobs_that_have_died_since(&earlier);
         let has_lost_a_donor =
             |&id: &GroupId| earlier.placement.group(id).donors != view.placement.group(id).donors;
-        self.ask_to_resend(awaited.into_iter().filter(has_lost_a_donor).collect());
+        awaited.into_iter().filter(has_lost_a_donor).for_each(|group| self.resume_after_a_donor(group));
     }
 
     /// A node that has missed changes frees nothing, since an ended stay may have the last copies of a later one's pages.

@@ -62,7 +62,13 @@ impl<F: Page> Node<F> {
 
     pub(super) fn finish_donation(&mut self, group: GroupId, donor: NodeId) {
         self.donated.insert((group, donor));
+        self.resume_after_a_donor(group);
+    }
+
+    /// A donor has been heard or fenced. If it was the last one, what has been put off is done now.
+    pub(super) fn resume_after_a_donor(&mut self, group: GroupId) {
         self.free_ended_jobs(group);
+        self.trim_dead_jobs(group, |_| true);
         self.ask_to_resend(vec![group]);
     }
 

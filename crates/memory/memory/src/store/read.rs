@@ -18,6 +18,9 @@ const CHECKED_AT_ONCE: usize = 128;
 /// The pages of a read that are not plain or were found under an earlier stay, each with its place in the read.
 type Cold<F> = Vec<(usize, Contents<F>)>;
 
+/// A page's contents, with the stay under which they were found and that stay's key.
+type InStay<C> = (JobKey, DigestKey, C);
+
 pub struct Ready<F> {
     pub frames: Vec<Option<F>>,
     /// The kernel may read lent frames after we have freed them. A reader bears that once, and asks again. So frames are
@@ -68,7 +71,7 @@ impl<F: Page> Store<F> {
         drop(shards);
         let mut frames =
             retry(|| self.load(found.iter().flatten().map(|(.., contents)| contents))).into_iter();
-        let check = |(&page, found): (&PageVersion, &Option<(JobKey, DigestKey, Contents<F>)>)| {
+        let check = |(&page, found): (&PageVersion, &Option<InStay<Contents<F>>>)| {
             let &(job, digest_key, ref contents) = found.as_ref().ok_or(Found::Absent)?;
             let intact = frames.next().flatten().filter(|frame| page.matches(digest_key, frame));
             if intact.is_none() && contents.is_here() {
@@ -221,7 +224,7 @@ fn find_in_stays<F: Page>(
     shards: &Shards<F>,
     job: JobKey,
     page: PageVersion,
-) -> Option<(JobKey, DigestKey, &Contents<F>)> {
+) -> Option<InStay<&Contents<F>>> {
     let is_earlier =
         |key: &JobKey| key.attempt < job.attempt && key.attempt.at_stay(0) == job.attempt.at_stay(0);
     let stays = shards.range(..=job).rev().take_while(|(key, _)| key.attempt.job == job.attempt.job);
