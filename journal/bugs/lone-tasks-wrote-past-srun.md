@@ -8,7 +8,7 @@
 **Cause.** A lone task got the descriptors of `srun` itself. Where `srun` did copy, it wrote on its only thread. The check for `/tmp` was skipped on purpose, since a later step could read the file.
 
 **Fix.** Every task prints to pipes, unless a file is named for it or its node, as in Slurm 24.05 (`slurmstepd/io.c`). Writes, and `srun`'s own messages, are made on other threads, one at a time for each file.
-An output file in `/tmp` or `/dev/shm` is refused everywhere, as the manual said. Missing folders are made with mode 0755, as Slurm makes them.
+An output file in `/tmp` or `/dev/shm` is refused everywhere, as the manual said. Missing folders are made with mode 0755, as Slurm makes them. `-o -` no longer makes a file of that name.
 
 Pipes brought a hang of their own: a caller that terminates `srun` and waits without reading. So after such a signal, `srun` gives up on a reader that takes nothing for 3 s, and ends with that signal's status.
 

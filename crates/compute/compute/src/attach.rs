@@ -141,8 +141,9 @@ impl Attachments {
     }
 
     async fn await_readers(&self, jobs: &Jobs, uid: u32) {
-        let is_unread = |&(&(attempt, _), it): &(&(AttemptId, _), &Attachment)| {
-            it.uid == uid && jobs.get(attempt).is_none()
+        let is_unread = |&(&(attempt, step), it): &(&(AttemptId, Option<u64>), &Attachment)| {
+            // The links of steps have a bound of their own.
+            step.is_none() && it.uid == uid && jobs.get(attempt).is_none()
         };
         while self.all.lock().iter().filter(is_unread).count() >= UNREAD_JOBS_MAX {
             tokio::time::sleep(CATCH_UP_POLL_PERIOD).await;
@@ -378,4 +379,27 @@ async fn write_all(pipe: &pipe::Sender, mut data: Bytes) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use sk_protocol::ids::JobId;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_ended_jobs_and_not_their_steps_links_keep_a_users_next_job_waiting() {
+        for are_steps in [false, true] {
+            let attachments = Attachments::default();
+            for number in 0..UNREAD_JOBS_MAX as u64 {
+                let key = (AttemptId { job: JobId(number), attempt: 0 }, are_steps.then_some(number));
+                attachments
+                    .all
+                    .lock()
+                    .insert(key, Attachment { uid: 7, number: 0, links: mpsc::channel(1).0 });
+            }
+            assert_eq!(attachments.await_readers(&Jobs::default(), 7).now_or_never().is_some(), are_steps);
+        }
+    }
 }

@@ -35,14 +35,14 @@ mod watch;
 
 pub use bounds::cgroup::{delegated_cgroup, hand_back_cgroup};
 pub use bounds::priority::may_raise_priority;
-pub use bounds::process_table::{self, STEP_THREAD_PREFIX};
+pub use bounds::process_table;
 pub use program::{FileNaming, inherit_from_caller};
 use sk_sandbox::output::pipe_for;
 pub use sk_sandbox::output::{check_outlasts_job, open_with_folders};
 pub use sk_sandbox::sandbox::site_folders::check_paths as check_site_folders;
 pub use sk_sandbox::termination::is_job_terminating;
 use sk_sandbox::{bounds, control, curve, node_names, program, sandbox, self_fence, stop};
-pub use sk_sandbox::{lines, step_signals, streams};
+pub use sk_sandbox::{lines, step_signals, step_thread, streams};
 pub use sk_sys::socket_list::can_list_sockets;
 use sk_transport::{MonitorFuture, NodeContext};
 

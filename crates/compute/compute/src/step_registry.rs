@@ -99,14 +99,11 @@ impl Registry {
     }
 
     /// Returns whether another may take its place. In that one, a step would miss the files of earlier steps.
-    pub fn note_failure(&self, node: NodeName, reason: String) -> bool {
+    pub fn note_failure(&self, node: NodeName, reason: String, meanwhile: SandboxState) -> bool {
         let mut is_replaceable = false;
         self.sandboxes.send_modify(|all| {
             is_replaceable = !all[&node].has_been_entered();
-            all.insert(
-                node,
-                if is_replaceable { SandboxState::Opening } else { SandboxState::Lost { reason } },
-            );
+            all.insert(node, if is_replaceable { meanwhile } else { SandboxState::Lost { reason } });
         });
         is_replaceable
     }
@@ -124,14 +121,14 @@ mod tests {
         let [first, second] = [2, 3].map(|id| AttemptId { job: JobId(id), attempt: 0 });
         let registry = Registry::new(NodeName::new(Role::Compute, 0), &[node], true);
         registry.set(node, SandboxState::Empty(first));
-        assert!(registry.note_failure(node, "it crashed".into()));
+        assert!(registry.note_failure(node, "it crashed".into(), SandboxState::Opening));
 
         registry.set(node, SandboxState::Empty(second));
         registry.note_entry(first);
         assert_eq!(registry.sandboxes()[&node], SandboxState::Empty(second));
 
         registry.note_entry(second);
-        assert!(!registry.note_failure(node, "it crashed".into()));
+        assert!(!registry.note_failure(node, "it crashed".into(), SandboxState::Opening));
         assert_eq!(registry.sandboxes()[&node], SandboxState::Lost { reason: "it crashed".into() });
     }
 

@@ -16,6 +16,7 @@ pub mod program;
 pub mod sandbox;
 pub mod self_fence;
 pub mod step_signals;
+pub mod step_thread;
 pub mod stop;
 pub mod streams;
 pub mod termination;

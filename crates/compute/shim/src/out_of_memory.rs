@@ -139,7 +139,8 @@ impl OutOfMemory {
         loop {
             let (supervisor, notices, advice) =
                 (self.supervisor.clone(), self.notices.clone(), advice.clone());
-            let announce = move |Victim { pid, name }| {
+            let announce = move |Victim { pid, name, outer_pid }| {
+                sk_sandbox::step_thread::note_oom_kill(outer_pid);
                 notices.send(&format!(
                     "it outgrew its reservation of {limit}, and lost its largest process, {pid} ({name}); {advice}"
                 ))

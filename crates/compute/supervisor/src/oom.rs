@@ -5,6 +5,8 @@ pub struct Victim {
     /// As the job sees it.
     pub pid: i32,
     pub name: String,
+    /// As the shim sees it.
+    pub outer_pid: i32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -76,7 +76,10 @@ async fn keep_one_open(membership: &Membership, job: &Job, registry: &Registry, 
             _ = views.wait_for(|view| is_up(view)).await;
             registry.set(node, SandboxState::Opening);
         }
-        let (state, reason) = match follow_one(membership, job, registry, node).await {
+        let followed = follow_one(membership, job, registry, node).await;
+        // While the managers refuse to open one, no step may wait for it as if they were about to.
+        let meanwhile = if followed.is_ok() { SandboxState::Opening } else { SandboxState::NodeDown };
+        let (state, reason) = match followed {
             Ok(ended) => {
                 (ended.state, ended.reason.unwrap_or_else(|| format!("its sandbox on {node} was killed")))
             }
@@ -88,7 +91,7 @@ async fn keep_one_open(membership: &Membership, job: &Job, registry: &Registry, 
         if state != JobState::NodeFail {
             return stop_for_lost_tasks(job, state, &reason);
         }
-        if !registry.note_failure(node, reason) {
+        if !registry.note_failure(node, reason, meanwhile) {
             return;
         }
         back_off(&mut pause).await;
@@ -110,6 +113,7 @@ async fn follow_one(
     };
     let (manager, mut pause) = (membership.manager(), FIRST_PAUSE);
     let mut sandbox = manager.submit(spec).await?;
+    registry.set(node, SandboxState::Opening);
     while !sandbox.has_begun && !sandbox.state.has_ended() {
         sandbox = if sandbox.state == JobState::Pending {
             manager.watch(&sandbox).await?

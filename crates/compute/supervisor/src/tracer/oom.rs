@@ -47,7 +47,11 @@ impl Tracer {
         if !threads.iter().all(|&it| self.tracees.task(it).is_exiting() || procfs::is_dying(it.0)) {
             let name = std::fs::read(format!("/proc/{}/comm", processes[0].0)).unwrap_or_default();
             let pid = procfs::own_pid(processes[0].0).unwrap_or_default();
-            announce(Victim { pid, name: name.trim_ascii_end().escape_ascii().to_string() });
+            announce(Victim {
+                pid,
+                outer_pid: processes[0].0,
+                name: name.trim_ascii_end().escape_ascii().to_string(),
+            });
         }
         // A `vfork` child shares its parent's memory, so both must go.
         for process in processes {

@@ -41,6 +41,8 @@ pub fn admit(
     if let Some(attempt) = spec.sandbox_of {
         members.view.version.require(sk_protocol::steps::SINCE, "a sandbox")?;
         let spec = queue.sandbox_for(attempt, spec.resources.node, members)?;
+        // The node may have come back smaller than it was when the job got it.
+        check_fits_a_compute_node(&spec.resources, members)?;
         return Ok(Admitted { token, spec: spec.into(), kind: None, requeues_max: 0 });
     }
     check_spec(&spec)?;

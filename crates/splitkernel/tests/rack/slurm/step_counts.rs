@@ -60,3 +60,31 @@ fn a_step_outside_its_jobs_nodes_may_grow_as_its_job_may() {
     let script = r#"srun -w compute-1 /usr/bin/python3 -c "print(len(b'x' * (150 << 20)) >> 20)""#;
     assert_eq!(Login::up("--compute 2").output_of("-w compute-0 --mem 64M --mem-max 400M", script), "150\n");
 }
+
+#[test]
+fn a_step_fails_if_any_of_its_processes_is_killed_for_memory_and_its_neighbour_does_not() {
+    let login = Login::up("--compute 2");
+    fs::write(login.path("stage.sh"), "tail /dev/zero | sort > /dev/null").unwrap();
+    let script = "srun --overlap sh -c 'touch began.$SLURM_PROCID; until [ -e go ]; do sleep 0.1; done' &
+        until [ -e began.0 -a -e began.1 ]; do sleep 0.1; done
+        for node in compute-0 compute-1; do srun --overlap -N1 -n1 -w $node sh stage.sh; echo $? >> codes; done
+        touch go; wait $!; echo $? >> codes";
+    let job = login.sbatch("-N 2 --mem 128M", script);
+    assert_eq!((&*login.end_of(&job), &*login.read("codes")), ("OUT_OF_MEMORY", "137\n137\n0\n"));
+    assert_eq!(login.shell("sacct -nP -j 1.0,1.1,1.2 -o State"), "COMPLETED\nOUT_OF_MEMORY\nOUT_OF_MEMORY");
+}
+
+#[test]
+fn a_step_does_not_wait_for_ever_for_a_node_that_has_come_back_too_small() {
+    let login = Login::up("--compute 2");
+    let script = "touch began; until [ -e go ]; do sleep 0.1; done; srun true";
+    let job = login.sbatch("-N 2 -w compute-0 --mem 500M --cache 400M --no-requeue", script);
+    login.wait_for_file("began");
+    login.rack.kill("compute-1");
+    let mut config = login.rack.config();
+    config.nodes.get_mut(&"compute-1".parse().unwrap()).unwrap().capacity = Some("256M".parse().unwrap());
+    fs::write(login.rack.dir().join("rack.toml"), toml::to_string(&config).unwrap()).unwrap();
+    login.rack.start("compute-1");
+    login.shell("touch go");
+    assert_eq!(login.end_of(&job), "NODE_FAIL");
+}

@@ -115,6 +115,16 @@ mod known_issues {
     use super::*;
 
     #[test]
+    fn a_job_outlives_a_step_that_kills_its_users_other_processes() {
+        let login = Login::up("--compute 2");
+        let script =
+            "srun -N1 -n1 -w compute-1 sh -c 'until pkill -KILL -x job-idle; do sleep 0.1; done; sleep 5'
+            srun true";
+        let state = login.end_of(&login.sbatch("-N 2 -w compute-0 --mem 128M --no-requeue", script));
+        sk_testkit::must_fail_with("FAILED", || assert_eq!(state, "COMPLETED"));
+    }
+
+    #[test]
     fn no_process_of_a_step_outlives_an_srun_that_is_killed() {
         let login = Login::up("--compute 1");
         fs::write(login.path("leave.sh"), LEAVE_ORPHAN).unwrap();

@@ -63,6 +63,11 @@ fn a_steps_output_file_in_tmp_is_refused_on_every_node() {
 }
 
 #[test]
+fn a_dash_in_place_of_a_file_means_the_stream_of_srun() {
+    assert_eq!(Login::up("--compute 1").output_of("--mem 64M", "echo row | srun -i - -o - cat"), "row\n");
+}
+
+#[test]
 fn the_missing_folders_of_output_files_are_made() {
     let login = Login::up("--compute 2");
     let script = "echo script; srun -o parts/%t/out -e errors/all sh -c 'echo task; echo error >&2'";

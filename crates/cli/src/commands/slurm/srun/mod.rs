@@ -304,7 +304,7 @@ impl Arguments {
     }
 
     fn step(&self, tasks: Tasks) -> Result<Step> {
-        // In place of a file's name, `all` or the number of a task says whose streams are those of `srun`.
+        // In place of a file's name, `all`, `-` or the number of a task says whose streams are those of `srun`.
         let file = |pattern: &Option<PathBuf>| {
             let Some(pattern) = pattern else { return Ok(None) };
             let word = pattern.to_string_lossy();
@@ -313,7 +313,7 @@ impl Arguments {
                 task.is_none() || tasks.count == 1,
                 "connecting task {word} alone to a stream is not supported; for a file of that name write ./{word}"
             );
-            let is_file = task.is_none() && !word.eq_ignore_ascii_case("all");
+            let is_file = task.is_none() && !word.eq_ignore_ascii_case("all") && word != "-";
             Ok(is_file.then(|| paths::with_user_name(pattern)))
         };
         let errors_stay_apart = self.streams.error.is_some() && self.streams.output.is_some();

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use sk_compute::{FileNaming, STEP_THREAD_PREFIX};
+use sk_compute::FileNaming;
 use sk_protocol::compute::JOB_COMMANDS_DIR;
 use sk_protocol::ids::{AttemptId, JobId, NodeName};
 use sk_protocol::job::{ArrayTask, Exit, JobInfo, Program, Tasks};
@@ -283,7 +283,7 @@ impl Step {
                 let arguments = self.relay_command(job, &part, number, node, &program)?;
                 children.start_relay(&Program { arguments, ..program.clone() })?;
             }
-            anyhow::Ok(show_step_number(part.number)?)
+            anyhow::Ok(children.show_number(part.number)?)
         };
         let kill_wait = Duration::from_secs(rack.config()?.kill_wait_seconds);
         if let Err(error) = start() {
@@ -423,18 +423,6 @@ fn from_short_form(list: &str, nodes: usize) -> Option<Vec<u32>> {
         numbers.extend(std::iter::repeat_n(number.parse::<u32>().ok()?, nodes.min(times.parse().ok()?)));
     }
     Some(numbers).filter(|numbers| numbers.len() == nodes)
-}
-
-/// This is how `squeue -s` and `scancel` find the step.
-fn show_step_number(number: u32) -> std::io::Result<()> {
-    let thread = std::thread::Builder::new().name(format!("{STEP_THREAD_PREFIX}{number}")).stack_size(0);
-    thread
-        .spawn(|| {
-            loop {
-                std::thread::park()
-            }
-        })
-        .map(drop)
 }
 
 /// Consecutive tasks share a node, and the first nodes take what is left over.

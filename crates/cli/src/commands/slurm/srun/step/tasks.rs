@@ -14,6 +14,7 @@ use anyhow::{Context, Result};
 use futures::FutureExt;
 use rustix::fs::Access;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use sk_compute::step_thread::StepThread;
 use sk_compute::{FileNaming, is_job_terminating};
 use sk_protocol::job::{Exit, Program, TaskUsage};
 use sk_sys::tripwire::Tripwire;
@@ -37,6 +38,7 @@ pub struct Children {
     streams: Streams,
     signals: Signals,
     family: Family,
+    thread: StepThread,
     /// Each child leads a process group. If we are killed, so are those.
     tripwires: Vec<Arc<Tripwire>>,
     inputs: Vec<(pipe::Sender, Arc<Tripwire>)>,
@@ -98,6 +100,7 @@ impl Children {
             streams,
             signals: Signals::catch(ignored_signals)?,
             family: Family::new()?,
+            thread: StepThread::start()?,
             tripwires,
             inputs,
             copies: Copies::new()?,
@@ -142,6 +145,11 @@ impl Children {
         Ok(())
     }
 
+    /// Call it once all have been started.
+    pub fn show_number(&self, number: u32) -> io::Result<()> {
+        self.thread.show_number(number)
+    }
+
     /// For a step that could not start all its tasks. Returns once the others are gone.
     pub async fn abandon(mut self) {
         while self.family.has_tasks_or_relays() || self.family.has_leftovers(false) {
@@ -155,7 +163,15 @@ impl Children {
     /// Passes signals on until all the step's processes are gone, on every node, and their output has been passed on.
     pub async fn wait(self, patience: Patience) -> Ending {
         let Self {
-            streams, mut signals, mut family, inputs, mut copies, mut copied, tripwires: _armed, ..
+            streams,
+            mut signals,
+            mut family,
+            thread,
+            inputs,
+            mut copies,
+            mut copied,
+            tripwires: _armed,
+            ..
         } = self;
         let Patience { time_limit: limit, mut after_first_end, ends_on_failure, kill_wait } = patience;
         let (mut usage, mut is_overdue, mut last_call) = (TaskUsage::default(), false, None::<Blow>);
@@ -214,6 +230,11 @@ impl Children {
             }
             family.signal(signal);
             signals.follow(signal);
+        }
+        // A pipeline can succeed without its first stage. As under Slurm, such a step has failed all the same.
+        let killed = 128 + libc::SIGKILL as u8;
+        if thread.has_lost_a_process() && std::mem::replace(&mut highest, killed) != killed {
+            copies.notice("the step ran out of memory, and lost a process".into(), Vec::new());
         }
         let killer = caught.into_iter().find(|&it| it == libc::SIGTERM || 128 + it == i32::from(highest));
         match deliver_output(&mut copies, &mut signals, killer).await {
