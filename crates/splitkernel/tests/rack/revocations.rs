@@ -113,6 +113,24 @@ fn a_revoked_users_open_shell_takes_no_more_commands_and_her_other_jobs_stay() {
 }
 
 #[test]
+fn a_nested_step_of_a_once_revoked_user_needs_no_manager() {
+    let rack = Rack::up("--compute 2 --memory 2");
+    rack.shell("", "mkdir -m 777 /rack/all");
+    rack.cli("credentials --revoke 1001").succeeded();
+    let script = "srun true; touch began; until [ -e go ]; do sleep 0.1; done
+        srun -N1 -n1 -w compute-1 srun -N1 -n1 -w compute-0 touch ran";
+    // Jobs of the next five seconds count as revoked too.
+    std::thread::sleep(std::time::Duration::from_millis(5100));
+    let mut sbatch = rack.account(1001).command("sbatch -N 2 -w compute-0 --mem 128M -D /rack/all --wrap");
+    sk_testkit::finish(sbatch.arg(script)).succeeded();
+    let path = |name| rack.files().join("all").join(name);
+    wait_until("the job has begun", || path("began").exists());
+    MANAGERS[..2].iter().for_each(|node| rack.kill(node));
+    std::fs::write(path("go"), "").unwrap();
+    wait_until("the step has run", || path("ran").exists());
+}
+
+#[test]
 fn a_revoked_user_is_told_so_and_not_that_nodes_are_down() {
     let rack = Rack::up("--compute 1 --memory 2");
     let alice = rack.account(1001);

@@ -131,7 +131,9 @@ fn launch_sandbox(monitor: &Monitor, job: &Job, user: &User, step: &Program) -> 
             "until the rack has been upgraded, the first step on a node must be its job's owner's, if it has an image"
         );
     }
-    launcher.take().map(|launcher| launcher.send(idle));
+    if let Some(launcher) = launcher.take() {
+        _ = launcher.send(idle);
+    }
     Ok(())
 }
 

@@ -14,6 +14,13 @@ fn a_steps_tasks_are_told_its_own_name_and_tasks_per_node() {
 }
 
 #[test]
+fn a_tasks_hostname_variable_names_its_own_node() {
+    let output =
+        Login::up("--compute 2").output_of("-N 2 --mem 128M", "HOSTNAME=stale srun printenv HOSTNAME");
+    assert_eq!(sorted(&output), ["compute-0", "compute-1"]);
+}
+
+#[test]
 fn each_node_of_an_exclusive_job_counts_with_its_own_cpus() {
     assert_holds_with("exclusive_job_takes_every_node_for_the_size_of_its_first", &[]);
 }

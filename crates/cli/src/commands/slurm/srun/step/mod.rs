@@ -230,7 +230,7 @@ impl Step {
         };
         program.environment.retain(|(key, _)| !key.to_string_lossy().starts_with("SLURM_"));
         part.variables.iter().for_each(|(key, value)| program.set_variable(key, Some(value)));
-        program.set_variable("SLURMD_NODENAME", Some(job.node.to_string()));
+        name_node(&mut program, job.node);
         let (ledger, is_child_job) = (Ledger::open()?, !is_first && job.sandboxed.is_none());
         if !is_first {
             part.image.check_not_replaced_in("/".as_ref())?;
@@ -281,7 +281,9 @@ impl Step {
             }
             for (number, &node) in (0..).zip(&part.nodes).filter(|&(_, &node)| is_first && node != job.node) {
                 let arguments = self.relay_command(job, &part, number, node, &program)?;
-                children.start_relay(&Program { arguments, ..program.clone() })?;
+                let mut relay = Program { arguments, ..program.clone() };
+                name_node(&mut relay, node);
+                children.start_relay(&relay)?;
             }
             anyhow::Ok(children.show_number(part.number)?)
         };
@@ -411,6 +413,14 @@ impl Step {
             .chain(["--".into()])
             .chain(super::command_for(&step, &program.arguments)?)
             .collect())
+    }
+}
+
+/// Our caller's `HOSTNAME` is that of the node on which it began, and bash would keep it.
+fn name_node(program: &mut Program, node: NodeName) {
+    program.set_variable("SLURMD_NODENAME", Some(node.to_string()));
+    if program.variable("HOSTNAME").is_some() {
+        program.set_variable("HOSTNAME", Some(node.to_string()));
     }
 }
 
