@@ -10,7 +10,7 @@
 **Fix.** Every task prints to pipes, unless a file is named for it or its node, as in Slurm 24.05 (`slurmstepd/io.c`). Writes, and `srun`'s own messages, are made on other threads, one at a time for each file.
 An output file in `/tmp` or `/dev/shm` is refused everywhere, as the manual said. Missing folders are made with mode 0755, as Slurm makes them. `-o -` no longer makes a file of that name.
 
-Pipes brought a hang of their own: a caller that terminates `srun` and waits without reading. So after such a signal, `srun` gives up on a reader that takes nothing for 3 s, and ends with that signal's status.
+Pipes brought a hang of their own: a caller that terminates `srun` and waits without reading. So if its tasks have died of such a signal, `srun` gives up on a reader that takes nothing for 3 s, and ends with that signal's status. At first it did so after any `SIGTERM`, which cost a task that saved its work its last rows.
 
 **Tests.** Those in `slurm/step_streams.rs`. In `steps_that_run_side_by_side_tear_none_of_each_others_rows`, one writer leaves its row unfinished until the other's is in the file.
 

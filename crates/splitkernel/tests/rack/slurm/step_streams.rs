@@ -96,3 +96,16 @@ print(srun.wait())";
     fs::write(login.path("caller.py"), CALLER).unwrap();
     assert_eq!(login.output_of("-n 2 --mem 128M", "/usr/bin/python3 caller.py"), "143\n");
 }
+
+/// The rows are more than the reader's pipe holds, and few enough for the task to end before any is read.
+#[test]
+fn a_task_that_handles_sigterm_loses_no_output_to_a_slow_reader() {
+    let login = Login::up("--compute 1");
+    let task = "trap 'seq 14000; touch saved; exit 0' TERM; echo $PPID > /tmp/pid; mv /tmp/pid /tmp/srun
+        while :; do sleep 0.1; done 2> /dev/null";
+    fs::write(login.path("task.sh"), task).unwrap();
+    let script =
+        "srun sh task.sh 2> /dev/null | { until [ -e saved ]; do sleep 0.1; done; sleep 6; wc -l; } &
+        until [ -e /tmp/srun ]; do sleep 0.1; done; kill $(cat /tmp/srun); wait";
+    assert_eq!(login.output_of("--mem 128M", script), "14000\n");
+}

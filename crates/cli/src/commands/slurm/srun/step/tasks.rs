@@ -236,7 +236,7 @@ impl Children {
         if thread.has_lost_a_process() && std::mem::replace(&mut highest, killed) != killed {
             copies.notice("the step ran out of memory, and lost a process".into(), Vec::new());
         }
-        let killer = caught.into_iter().find(|&it| it == libc::SIGTERM || 128 + it == i32::from(highest));
+        let killer = caught.into_iter().find(|&it| 128 + it == i32::from(highest));
         match deliver_output(&mut copies, &mut signals, killer).await {
             Ok(is_complete) => highest = highest.max((!is_complete).into()),
             Err(signal) => return Ending { exit: Exit::Signal(signal), is_overdue, usage },
@@ -286,8 +286,8 @@ impl Leftovers {
     }
 }
 
-/// Gives whether all the output could be written. Whoever has killed us may wait for our end without reading, so then we
-/// give up on a reader that takes nothing. The error is that signal.
+/// Gives whether all the output could be written. Whoever has killed our tasks may wait for our end without reading, so
+/// then we give up on a reader that takes nothing. The error is that signal.
 async fn deliver_output(
     copies: &mut Copies,
     signals: &mut Signals,
