@@ -63,6 +63,11 @@ fn a_steps_output_file_in_tmp_is_refused_on_every_node() {
 }
 
 #[test]
+fn a_dash_in_place_of_a_file_means_the_stream_of_srun() {
+    assert_eq!(Login::up("--compute 1").output_of("--mem 64M", "echo row | srun -i - -o - cat"), "row\n");
+}
+
+#[test]
 fn the_missing_folders_of_output_files_are_made() {
     let login = Login::up("--compute 2");
     let script = "echo script; srun -o parts/%t/out -e errors/all sh -c 'echo task; echo error >&2'";
@@ -90,4 +95,17 @@ print(srun.wait())";
     let login = Login::up("--compute 1");
     fs::write(login.path("caller.py"), CALLER).unwrap();
     assert_eq!(login.output_of("-n 2 --mem 128M", "/usr/bin/python3 caller.py"), "143\n");
+}
+
+/// The rows are more than the reader's pipe holds, and few enough for the task to end before any is read.
+#[test]
+fn a_task_that_handles_sigterm_loses_no_output_to_a_slow_reader() {
+    let login = Login::up("--compute 1");
+    let task = "trap 'seq 14000; touch saved; exit 0' TERM; echo $PPID > /tmp/pid; mv /tmp/pid /tmp/srun
+        while :; do sleep 0.1; done 2> /dev/null";
+    fs::write(login.path("task.sh"), task).unwrap();
+    let script =
+        "srun sh task.sh 2> /dev/null | { until [ -e saved ]; do sleep 0.1; done; sleep 6; wc -l; } &
+        until [ -e /tmp/srun ]; do sleep 0.1; done; kill $(cat /tmp/srun); wait";
+    assert_eq!(login.output_of("--mem 128M", script), "14000\n");
 }

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use sk_compute::{FileNaming, STEP_THREAD_PREFIX};
+use sk_compute::FileNaming;
 use sk_protocol::compute::JOB_COMMANDS_DIR;
 use sk_protocol::ids::{AttemptId, JobId, NodeName};
 use sk_protocol::job::{ArrayTask, Exit, JobInfo, Program, Tasks};
@@ -230,7 +230,7 @@ impl Step {
         };
         program.environment.retain(|(key, _)| !key.to_string_lossy().starts_with("SLURM_"));
         part.variables.iter().for_each(|(key, value)| program.set_variable(key, Some(value)));
-        program.set_variable("SLURMD_NODENAME", Some(job.node.to_string()));
+        name_node(&mut program, job.node);
         let (ledger, is_child_job) = (Ledger::open()?, !is_first && job.sandboxed.is_none());
         if !is_first {
             part.image.check_not_replaced_in("/".as_ref())?;
@@ -281,9 +281,11 @@ impl Step {
             }
             for (number, &node) in (0..).zip(&part.nodes).filter(|&(_, &node)| is_first && node != job.node) {
                 let arguments = self.relay_command(job, &part, number, node, &program)?;
-                children.start_relay(&Program { arguments, ..program.clone() })?;
+                let mut relay = Program { arguments, ..program.clone() };
+                name_node(&mut relay, node);
+                children.start_relay(&relay)?;
             }
-            anyhow::Ok(show_step_number(part.number)?)
+            anyhow::Ok(children.show_number(part.number)?)
         };
         let kill_wait = Duration::from_secs(rack.config()?.kill_wait_seconds);
         if let Err(error) = start() {
@@ -414,6 +416,14 @@ impl Step {
     }
 }
 
+/// Our caller's `HOSTNAME` is that of the node on which it began, and bash would keep it.
+fn name_node(program: &mut Program, node: NodeName) {
+    program.set_variable("SLURMD_NODENAME", Some(node.to_string()));
+    if program.variable("HOSTNAME").is_some() {
+        program.set_variable("HOSTNAME", Some(node.to_string()));
+    }
+}
+
 /// Reads Slurm's list of a number for each node, such as `3(x2),2`.
 fn from_short_form(list: &str, nodes: usize) -> Option<Vec<u32>> {
     let mut numbers = Vec::new();
@@ -423,18 +433,6 @@ fn from_short_form(list: &str, nodes: usize) -> Option<Vec<u32>> {
         numbers.extend(std::iter::repeat_n(number.parse::<u32>().ok()?, nodes.min(times.parse().ok()?)));
     }
     Some(numbers).filter(|numbers| numbers.len() == nodes)
-}
-
-/// This is how `squeue -s` and `scancel` find the step.
-fn show_step_number(number: u32) -> std::io::Result<()> {
-    let thread = std::thread::Builder::new().name(format!("{STEP_THREAD_PREFIX}{number}")).stack_size(0);
-    thread
-        .spawn(|| {
-            loop {
-                std::thread::park()
-            }
-        })
-        .map(drop)
 }
 
 /// Consecutive tasks share a node, and the first nodes take what is left over.
