@@ -17,6 +17,10 @@ And once a package had replaced the rack's binary, every job in an `srun` step l
 
 **Tests.** `a_job_moves_and_resumes_where_a_large_system_file_has_only_another_time`, `a_job_never_gets_a_system_file_that_differs_only_near_its_end` and `a_job_takes_along_the_system_files_that_an_upgrade_has_replaced_under_it`. Their nodes each have a folder of their own.
 
+**Site folders.** Their files go by their attributes, and two more testers found two faults there. An overwrite that put the old time back went unnoticed, so the digest of such a file has its change time.
+And a node whose `[site_folders]` differed from the last node's compared one kind of hash with the other, so it now tries both.
+The tests are `a_job_does_not_read_on_in_a_site_file_that_was_overwritten_with_its_old_time` and `a_job_moves_between_nodes_of_which_only_one_names_its_inputs_folder_a_site_folder`.
+
 **Cost.** A job's first description on a node, and each rebuild, read up to 512 MiB of its system files while it is paused. The first description after an upgrade copies up to as much, outside the user's quota.
 
 **Not covered.** A file of over 256 MiB, or beyond the first 512 MiB, goes by its time as before. A file that really differs on the new node, and that the old node still has, is carried only by a suspension.

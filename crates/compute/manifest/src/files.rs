@@ -68,7 +68,7 @@ pub enum Inode {
         device: u64,
         number: u64,
         fingerprint: Option<u64>,
-        /// A hash of all of a large file, which then decides in place of the `fingerprint`. Since version 16.
+        /// A hash of all of a large file, or of a site file's times. It then decides in place of the `fingerprint`. Since version 16.
         #[serde(default, skip_serializing_if = "is_default")]
         digest: Option<u64>,
     },

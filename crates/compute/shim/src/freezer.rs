@@ -48,7 +48,14 @@ impl Freezer {
             State { init: Tracee(init), supervisor, job, sampler, views, hold: None, is_suspended: false };
         tokio::spawn(async move {
             while let Some((number, order)) = received.recv().await {
+                let is_saving = matches!(order, FreezerOrder::Describe | FreezerOrder::Save { .. });
+                if is_saving {
+                    state.sampler.own_work.begin();
+                }
                 let answer = state.obey(order).await.map_err(|it| format!("{it:#}"));
+                if is_saving {
+                    state.sampler.own_work.end();
+                }
                 _ = outbox.send(FromShim::Answer(number, answer)).await;
             }
         });

@@ -18,6 +18,7 @@ mod holdings;
 mod init;
 mod inspection;
 mod out_of_memory;
+mod own_work;
 mod sampler;
 mod saving;
 mod serve;

@@ -21,6 +21,7 @@ use crate::bounds::process_table;
 use crate::bounds::procfs::{distinct, job_threads, numbers_in, read, sum_of};
 use crate::bounds::stalls::{StallFinder, Stalls};
 use crate::bounds::starvation::Starvation;
+use crate::own_work::{Excuse, OwnWork};
 use crate::stop::Stop;
 
 const SHORTEST_INTERVAL: Duration = Duration::from_millis(100);
@@ -62,6 +63,7 @@ pub struct Sampler {
     cpu_wait: Mutex<Duration>,
     memory_was_slow: AtomicBool,
     is_rebuilding: AtomicBool,
+    pub own_work: OwnWork,
 }
 
 impl Sampler {
@@ -108,7 +110,11 @@ impl Sampler {
 
     /// While a job is rebuilt, each of its processes has a descriptor for every one of the job's files. Those are not charged.
     pub fn set_rebuilding(&self, is_rebuilding: bool) {
-        self.is_rebuilding.store(is_rebuilding, Ordering::SeqCst);
+        match (self.is_rebuilding.swap(is_rebuilding, Ordering::SeqCst), is_rebuilding) {
+            (false, true) => self.own_work.begin(),
+            (true, false) => self.own_work.end(),
+            _ => {}
+        }
     }
 
     pub fn note_slow_memory_node(&self) {
@@ -183,12 +189,17 @@ struct Survey {
 fn wait_for_excess(uid: u32, sampler: &Arc<Sampler>) -> Stop {
     let (mut interval, mut over_since, mut surveyor) = (SHORTEST_INTERVAL, None, None);
     let first_survey = Instant::now() + LONGEST_INTERVAL;
+    let (mut excuse, mut mark) = (Excuse::default(), 0);
     loop {
         std::thread::sleep(interval);
         let (began, survey) = (Instant::now(), *sampler.survey.lock());
         let descriptor_bytes =
             if sampler.is_rebuilding.load(Ordering::SeqCst) { 0 } else { DESCRIPTOR_BYTES };
+        let earlier_mark = std::mem::replace(&mut mark, sampler.own_work.mark());
         let processes = list_processes();
+        let shim_bytes =
+            processes.iter().find(|it| it.pid == std::process::id()).map_or(0, |it| it.resident_bytes);
+        let excused = excuse.update(shim_bytes, sampler.own_work.has_run_since(earlier_mark));
         let bounds = sampler.bounds.lock().expect("the sampler has been started");
         let tasks: u64 = processes.iter().map(|process| process.threads).sum();
         if tasks > bounds.tasks {
@@ -206,9 +217,11 @@ fn wait_for_excess(uid: u32, sampler: &Arc<Sampler>) -> Stop {
                 .sum::<u64>()
             + sum(|space| space.page_table_bytes);
         let is_over = |bytes| bytes + survey.bytes > bounds.bytes;
-        let mut bytes = kernel_bytes + sum(|space| space.resident_bytes);
+        let mut bytes = kernel_bytes + sum(|space| space.resident_bytes).saturating_sub(excused);
         if is_over(bytes) {
-            bytes = kernel_bytes + sum(proportional_bytes);
+            // The shim may have grown since it was listed, and `excused` does not cover that.
+            let share = |it: &Process| proportional_bytes(it).min(it.resident_bytes);
+            bytes = kernel_bytes + sum(share).saturating_sub(excused);
         }
         interval = (began.elapsed() * TIME_SHARE).clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL);
         match over_since {

@@ -85,6 +85,16 @@ pub fn fingerprint(link: &Path) -> io::Result<Option<u64>> {
     Ok(Some(sk_manifest::hash(&sample)))
 }
 
+/// For a regular file in a site folder. That is the same file on every machine, and its server may not let root read it.
+///
+/// Gives its fingerprint and its digest. Only the digest has the change time, which no program can put back.
+pub fn by_attributes(link: &Path) -> io::Result<Option<[u64; 2]>> {
+    let found = link.metadata()?;
+    let times = [found.mtime(), found.mtime_nsec(), found.ctime(), found.ctime_nsec()];
+    let bytes = [&found.len().to_le_bytes(), times.map(i64::to_le_bytes).as_flattened()].concat();
+    Ok(found.is_file().then(|| [&bytes[..3 * size_of::<u64>()], &bytes[..]].map(sk_manifest::hash)))
+}
+
 pub fn node_class() -> io::Result<NodeClass> {
     Ok(NodeClass {
         processor: sk_sys::checkpoint::instruction_sets(),

@@ -9,14 +9,13 @@ use std::collections::HashSet;
 use std::ffi::{CStr, OsStr};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
 use sk_fuse::{Place, all_places_in};
 use sk_manifest::Refusal;
 
-use crate::identity::{self, Identity};
+use crate::identity::Identity;
 
 const LOCKED_FILES_MAX: usize = 4096;
 
@@ -112,17 +111,5 @@ impl SiteFolders {
     pub fn may_be_locked(&self, link: &Path) -> io::Result<bool> {
         let found = Identity::of(link)?;
         Ok(self.locked.as_ref().is_none_or(|locked| locked.contains(&(found.device, found.number))))
-    }
-
-    /// As [`identity::fingerprint`], for the inode that the job has at `path`.
-    ///
-    /// A site's file is the same file on every machine, and its server may not let root read it. So it goes by its attributes.
-    pub fn fingerprint(&self, path: &CStr, link: &Path) -> io::Result<Option<u64>> {
-        if !self.contain(path) {
-            return identity::fingerprint(link);
-        }
-        let found = link.metadata()?;
-        let attributes = [found.len(), found.mtime() as u64, found.mtime_nsec() as u64];
-        Ok(found.is_file().then(|| sk_manifest::hash(&attributes.map(u64::to_le_bytes).concat())))
     }
 }

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use sk_sys::ptrace::Tracee;
 
-use crate::identity::SMALL_FILE_BYTES;
+use crate::identity::{self, Identity, SMALL_FILE_BYTES};
 use crate::procfs::own_path;
 
 /// These bound the pause of a description that finds nothing done yet. A file that gets no digest goes by its fingerprint.
@@ -88,8 +88,36 @@ impl SystemFiles {
         self.copies.earlier.clear();
     }
 
+    /// Gives the inode's fingerprint and its digest, as far as it has them.
+    pub fn describe(&mut self, link: &Path, is_sites: bool) -> io::Result<[Option<u64>; 2]> {
+        if is_sites {
+            return Ok(identity::by_attributes(link)?.map_or([None; 2], |both| both.map(Some)));
+        }
+        let fingerprint = identity::fingerprint(link)?;
+        Ok([fingerprint, if fingerprint.is_some() { self.digest(link)? } else { None }])
+    }
+
+    /// Whether it is the inode that was so described, and had this `number`.
+    ///
+    /// The node that described it may have had other `[site_folders]`, so a regular file is tried in both ways.
+    pub fn is_same(
+        &mut self,
+        link: &Path,
+        is_sites: bool,
+        number: u64,
+        saved: [Option<u64>; 2],
+    ) -> io::Result<bool> {
+        let has_number = Identity::of(link)?.number == number;
+        let mut matches = |is_sites: bool| {
+            let found = self.describe(link, is_sites)?;
+            let decisive = usize::from(saved[1].is_some());
+            io::Result::Ok(found[decisive] == saved[decisive] && (has_number || !is_sites))
+        };
+        Ok(matches(is_sites)? || saved[0].is_some() && matches(!is_sites).unwrap_or(false))
+    }
+
     /// For a regular file. A small one needs none, since its fingerprint covers all of it.
-    pub fn digest(&mut self, link: &Path) -> io::Result<Option<u64>> {
+    fn digest(&mut self, link: &Path) -> io::Result<Option<u64>> {
         let edition = Edition::of(&link.metadata()?);
         if !(SMALL_FILE_BYTES + 1..=DIGESTED_FILE_BYTES_MAX).contains(&edition.bytes) {
             return Ok(None);

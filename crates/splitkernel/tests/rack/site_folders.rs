@@ -166,6 +166,44 @@ while not os.path.exists("/rack/go"): time.sleep(0.05)'"#
 }
 
 #[test]
+fn a_job_does_not_read_on_in_a_site_file_that_was_overwritten_with_its_old_time() {
+    let rack = rack_with("--compute 1", Sharing::Shared);
+    on_host("printf 'old\\nold\\n' > /mnt/site/input; touch -d @1 /mnt/site/input");
+    let script =
+        "exec < /mnt/site/input; read row; echo $row; until [ -e /rack/go ]; do sleep 0.05; done; cat";
+    let id = submit(&rack, "--requeue", script);
+    wait_until("it has begun", || log(&rack, &id) == "old\n");
+    rack.cli(&format!("checkpoint {id}")).succeeded();
+    rack.kill("compute-0");
+    on_host("printf 'new\\nnew\\n' > /mnt/site/input; touch -d @1 /mnt/site/input");
+    rack.start("compute-0");
+    fs::write(rack.files().join("go"), "").unwrap();
+    rack.cli(&format!("wait {id}")).succeeded();
+    let attempt = &rack.json(&format!("jobs {id}"))[0]["attempt"];
+    assert_eq!(rack.cli(&format!("logs --attempt {attempt} {id}")).succeeded(), "new\nnew\n");
+}
+
+#[test]
+fn a_job_moves_between_nodes_of_which_only_one_names_its_inputs_folder_a_site_folder() {
+    let rack = rack_with("--compute 2", Sharing::Shared);
+    on_host("echo small > /mnt/site/small; seq 100000 > /mnt/site/large");
+    let mut config = rack.config();
+    config.site_folders.clear();
+    rack.kill("compute-1");
+    fs::write(rack.dir().join("rack.toml"), toml::to_string(&config).unwrap()).unwrap();
+    rack.cli("start compute-1").succeeded();
+    rack.wait_for_state("compute-1", "up");
+    let script = "exec < /mnt/site/small 3< /mnt/site/large; echo ready
+        until [ -e /rack/go ]; do sleep 0.05; done; cat; tail -n 1 <&3";
+    let id = submit(&rack, "", script);
+    wait_until("it has begun", || log(&rack, &id) == "ready\n");
+    (0..2).for_each(|_| _ = rack.cli(&format!("move {id}")).succeeded());
+    fs::write(rack.files().join("go"), "").unwrap();
+    rack.cli(&format!("wait {id}")).succeeded();
+    assert_eq!(log(&rack, &id), "ready\nsmall\n100000\n");
+}
+
+#[test]
 fn a_job_is_neither_moved_nor_saved_while_it_could_write_to_a_site_folder_unseen() {
     let rack = rack_with("--compute 2", Sharing::Shared);
     on_host("seq 9999 > /mnt/site/a");

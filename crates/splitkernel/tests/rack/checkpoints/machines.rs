@@ -100,27 +100,38 @@ fn a_job_never_gets_a_system_file_that_differs_only_near_its_end() {
 
 #[test]
 fn a_job_takes_along_the_system_files_that_an_upgrade_has_replaced_under_it() {
-    for order in ["move", "suspend", "checkpoint"] {
-        let machines @ Machines { rack, .. } = &Machines::up();
-        machines.install("compute-0", "shell", &fs::read("/bin/sh").unwrap(), 1);
-        machines.install("compute-0", "archive", &large_file("old"), 1);
-        let id = machines.start(&format!(
-            "exec /mnt/shell -c 'exec 3< /mnt/archive; echo ready; {AWAIT_GO}; tail -n 1 <&3'"
-        ));
-        for node in NODES {
-            machines.install(node, "shell", &fs::read("/bin/false").unwrap(), 2);
-            machines.install(node, "archive", &large_file("new"), 2);
-        }
-        // The second checkpoint uses the copies that the first has made.
-        rack.cli(&format!("checkpoint {id}")).succeeded();
-        rack.cli(&format!("{order} {id}")).succeeded();
-        if order == "suspend" {
-            wait_until("it has left its node", || rack.json(&format!("jobs {id}"))[0]["node"].is_null());
-            rack.cli(&format!("resume {id}")).succeeded();
-        }
-        machines.lose_node_of(&id);
-        assert_eq!(finish(rack, &id), ("ready\ndone\nold\n".into(), true), "{order}");
+    upgrade_and_then("move");
+}
+
+#[test]
+fn a_job_whose_system_files_have_been_replaced_leaves_its_node_when_it_is_suspended() {
+    upgrade_and_then("suspend");
+}
+
+#[test]
+fn a_job_whose_system_files_have_been_replaced_resumes_from_its_checkpoint() {
+    upgrade_and_then("checkpoint");
+}
+
+fn upgrade_and_then(order: &str) {
+    let machines @ Machines { rack, .. } = &Machines::up();
+    machines.install("compute-0", "shell", &fs::read("/bin/sh").unwrap(), 1);
+    machines.install("compute-0", "archive", &large_file("old"), 1);
+    let id = machines
+        .start(&format!("exec /mnt/shell -c 'exec 3< /mnt/archive; echo ready; {AWAIT_GO}; tail -n 1 <&3'"));
+    for node in NODES {
+        machines.install(node, "shell", &fs::read("/bin/false").unwrap(), 2);
+        machines.install(node, "archive", &large_file("new"), 2);
     }
+    // The second checkpoint uses the copies that the first has made.
+    rack.cli(&format!("checkpoint {id}")).succeeded();
+    rack.cli(&format!("{order} {id}")).succeeded();
+    if order == "suspend" {
+        wait_until("it has left its node", || rack.json(&format!("jobs {id}"))[0]["node"].is_null());
+        rack.cli(&format!("resume {id}")).succeeded();
+    }
+    machines.lose_node_of(&id);
+    assert_eq!(finish(rack, &id), ("ready\ndone\nold\n".into(), true));
 }
 
 #[test]

@@ -67,3 +67,27 @@ time.sleep(1000)'"#,
     assert_ne!(field(&rack, &id, "node"), node);
     assert_eq!(finish(&rack, &id).0, "ready\ndone\n");
 }
+
+#[test]
+fn a_job_is_not_charged_for_the_copy_of_its_connections_bytes_that_saves_it() {
+    let rack = Rack::up("--compute 2");
+    let script = r#"exec python3 -uc '
+import os, socket, time
+table, ends, sent = bytearray(b"x") * (110 << 20), [], 0
+listener = socket.create_server(("127.0.0.1", 0))
+while sent < 50 << 20:
+    writer = socket.create_connection(listener.getsockname())
+    ends += [writer, listener.accept()[0]]
+    try:
+        for _ in range(32): sent += writer.send(bytes(1 << 16), socket.MSG_DONTWAIT)
+    except BlockingIOError: pass
+print("ready")
+while not os.path.exists("/rack/go"): table[::4096], time.sleep(0.05)
+for writer in ends[::2]: writer.close()
+print(sum(len(end.makefile("rb").read()) for end in ends[1::2]) == sent)'"#;
+    let id = start(&rack, "--requeue --private-network --mem 140M", script);
+    for order in ["checkpoint", "checkpoint", "checkpoint", "move"] {
+        rack.cli(&format!("{order} {id}")).succeeded();
+    }
+    assert_eq!(finish(&rack, &id).0, "ready\nTrue\n");
+}

@@ -152,12 +152,8 @@ impl<'a> Inodes<'a> {
                 || kind.is_char_device() && found.major == MEMORY_DEVICES =>
             {
                 let device = self.job.resumed.borrow().shown_device(device);
-                let site_folders = self.job.site_folders.borrow();
-                let fingerprint = site_folders.fingerprint(&path, link)?;
-                let digest = match fingerprint.is_some() && !site_folders.contain(&path) {
-                    true => self.job.system_files.borrow_mut().digest(link)?,
-                    false => None,
-                };
+                let is_sites = self.job.site_folders.borrow().contain(&path);
+                let [fingerprint, digest] = self.job.system_files.borrow_mut().describe(link, is_sites)?;
                 Inode::Local { path, device, number, fingerprint, digest }
             }
             (FileType::CharacterDevice, ..) => return lasting(format!("has a terminal open, {shown:?}")),

@@ -1,5 +1,6 @@
 //! Unix and TCP sockets whose peers, if they have any, are within the job.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::ffi::{CStr, CString, OsStr};
 use std::io;
@@ -29,6 +30,8 @@ use crate::socket_options;
 
 /// A delayed acknowledgement takes up to 40 ms on loopback.
 const ACKNOWLEDGEMENT_WAIT: Duration = Duration::from_millis(60);
+/// No manifest could hold more.
+const COPIED_BYTES_MAX: usize = 64 << 20;
 /// The states of `netinet/tcp.h`, which Unix sockets use too.
 const ESTABLISHED: u8 = 1;
 const FIN_WAIT2: u8 = 5;
@@ -55,6 +58,7 @@ pub struct Sockets {
     widowed: Vec<(FileIndex, Vec<u8>)>,
     /// The Unix sockets whose credentials have yet to be asked for, each with its descriptor.
     unasked: Vec<(FileIndex, i32)>,
+    copied_bytes: Cell<usize>,
 }
 
 impl Sockets {
@@ -229,6 +233,7 @@ impl Sockets {
             Some(peer) => self.connect(index, End::Unix { inode }, End::Unix { inode: peer }),
         }
         let unread = unread(socket)?;
+        self.count_copy(unread.len())?;
         if !unread.is_empty() && sk_sys::socket::names_senders(socket) {
             return not_now("has a socket with unread credentials");
         }
@@ -273,9 +278,12 @@ impl Sockets {
     pub fn add_unread_bytes(&self, files: &mut [OpenFile]) -> Result<()> {
         let deadline = Instant::now() + ACKNOWLEDGEMENT_WAIT;
         // Bytes go on moving from senders to receivers, so the senders are read first.
-        let queues =
-            self.connections.iter().map(|(index, socket)| Ok((*index, SendQueue::of(socket, deadline)?)));
-        let (queues, empty) = (queues.collect::<Result<HashMap<_, _>>>()?, SendQueue::default());
+        let (mut queues, empty) = (HashMap::new(), SendQueue::default());
+        for (index, socket) in &self.connections {
+            let queue = SendQueue::of(socket, deadline)?;
+            self.count_copy(queue.bytes())?;
+            queues.insert(*index, queue);
+        }
         for (index, socket) in &self.connections {
             if let FileKind::Socket(Socket {
                 state: SocketState::Connected { unread: bytes, peer, undelivered, .. },
@@ -284,11 +292,20 @@ impl Sockets {
             {
                 let queue = peer.map_or(&empty, |peer| &queues[&peer]);
                 let (delivered, rest) = queue.continue_at(socket, || unread(socket))?;
+                self.count_copy(delivered.len())?;
                 (*bytes, *undelivered) = (delivered, rest.len() as u64);
                 bytes.extend(rest);
             }
         }
         Ok(())
+    }
+
+    fn count_copy(&self, bytes: usize) -> Result<()> {
+        self.copied_bytes.update(|earlier| earlier + bytes);
+        match self.copied_bytes.get() {
+            ..=COPIED_BYTES_MAX => Ok(()),
+            _ => not_now(format!("it has over {} MiB waiting in its sockets", COPIED_BYTES_MAX >> 20)),
+        }
     }
 
     fn connect(&mut self, index: FileIndex, own: End, peer: End) {

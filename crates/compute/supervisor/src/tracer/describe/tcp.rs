@@ -57,6 +57,10 @@ impl SendQueue {
         Ok(Self { bytes, end })
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// Gives what `peek` finds in the `peer`'s own queue, and the bytes that follow those.
     pub fn continue_at(
         &self,

@@ -139,16 +139,9 @@ fn find(
         Inode::Local { path, number, fingerprint, digest, .. } => {
             locate(seed, path, place)?;
             let link = procfs::descriptor_path(seed.tracee.0, place as i32);
-            let site_folders = job.site_folders.borrow();
-            ensure!(
-                !site_folders.contain(path) || Identity::of(&link)?.number == *number,
-                "it has been replaced"
-            );
-            let found = site_folders.fingerprint(path, &link)?;
-            let is_same = match digest {
-                Some(_) => found.is_some() && job.system_files.borrow_mut().digest(&link)? == *digest,
-                None => found == *fingerprint,
-            };
+            let (is_sites, saved) = (job.site_folders.borrow().contain(path), [*fingerprint, *digest]);
+            let is_same = job.system_files.borrow_mut().is_same(&link, is_sites, *number, saved)?;
+            ensure!(is_same || !is_sites || Identity::of(&link)?.number == *number, "it has been replaced");
             ensure!(is_same, "this node has another version of it");
         }
         Inode::Pipe { name, owner: [user, group], capacity, contents, mode } => {
