@@ -3,7 +3,7 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -11,15 +11,15 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use rustix::fs::{Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
+use rustix::mount::MountFlags;
 use sk_manifest::{ImageEntry, Seed};
 use sk_protocol::storage::HOMES_NAME;
 
 use super::home::MOUNTED_HOMES;
-use super::root::cover;
 use super::saved_inodes::{Saved, may_have_been_replaced};
 use crate::container_image::{is_top, mount_points};
 use crate::control::Launch;
-use crate::sandbox::mounts::{Access, bind_open};
+use crate::sandbox::mounts::{Access, bind_open, make_read_only};
 use crate::sandbox::{IMAGE_DIR, in_image};
 
 /// For a job that starts from its beginning. Gives the warnings for its user.
@@ -72,6 +72,13 @@ pub fn bind_earlier(launch: &Launch, seed: &Seed) -> anyhow::Result<()> {
 fn close(path: &Path) -> anyhow::Result<()> {
     let target = in_image(path);
     Ok(cover(&target, || Ok(rustix::fs::chmod(&target, Mode::empty())?))?)
+}
+
+/// Gives this job a read-only folder of its own, with what `fill` puts there.
+pub fn cover(folder: &Path, fill: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    rustix::mount::mount("cover", folder, "tmpfs", MountFlags::empty(), c"mode=0755")?;
+    fill()?;
+    make_read_only(folder)
 }
 
 fn bind_writable(folder: OwnedFd, target: &Path) -> anyhow::Result<()> {

@@ -12,10 +12,11 @@ use rustix::mount::MountFlags;
 use sk_manifest::Seed;
 use sk_protocol::compute::SCRIPT_PATH;
 
-use super::{host, mounts};
+use super::host;
+use super::mounts::{self, cover};
 use crate::bounds::limits;
 use crate::control::Launch;
-use crate::sandbox::mounts::{Access, bind, make_read_only};
+use crate::sandbox::mounts::{Access, bind};
 use crate::sandbox::{IMAGE_DIR, PROC_FILES, SYS_PATHS, in_image, scratch};
 
 /// The parts of `/proc` through which user 0 could change the machine, even with no capabilities.
@@ -89,13 +90,6 @@ fn add_files_alias(launch: &Launch) -> io::Result<()> {
         cover(&folder, || std::os::unix::fs::symlink("/rack", in_image(alias)))?;
     }
     Ok(())
-}
-
-/// Gives this job a read-only folder of its own, with what `fill` puts there.
-pub fn cover(folder: &Path, fill: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-    rustix::mount::mount("cover", folder, "tmpfs", MountFlags::empty(), c"mode=0755")?;
-    fill()?;
-    make_read_only(folder)
 }
 
 fn cover_proc(machine_files: &Path, user_is_root: bool) -> anyhow::Result<()> {

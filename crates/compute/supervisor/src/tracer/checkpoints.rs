@@ -58,7 +58,7 @@ impl Tracer {
             |thread| self.tracees.paused_stop(thread) == Some(Stop::Paused { job_control: false });
         Ok(description.and_then(|description| {
             match self.tracees.tasks().all(|(thread, _)| is_unstopped(thread)) {
-                true => Ok(description),
+                true => rebuild::check_that_files_fit(&description.manifest).map(|()| description),
                 false => Err(Refusal::NotNow("one of its processes has just been stopped or killed".into())),
             }
         }))

@@ -24,7 +24,6 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use rustix::process::{Resource, getrlimit};
 use sk_manifest::{CpuTimes, Inode, Manifest, Pid, Process, Refusal, State};
 use sk_sys::measuring::compare_descriptor_tables;
 use sk_sys::ptrace::Tracee;
@@ -32,7 +31,6 @@ use sk_sys::ptrace::Tracee;
 use self::files::Files;
 use self::mapped_files::Attribution;
 pub use self::timers::{list as list_timers, note_pending_signals};
-use super::rebuild::Stash;
 use super::tracees::Tracees;
 use crate::description::Description;
 use crate::filter::later;
@@ -149,7 +147,6 @@ pub fn describe(
         ipc_objects_made: job.ipc_objects_made.get(),
     };
     manifest.check().or_else(|flaw| lasting(flaw.to_string()))?;
-    refuse_too_many_files(&manifest)?;
     crate::tripwires::refuse_other_notices(&manifest)?;
     events::refuse_shared_signal_watches(&manifest)?;
     let mut site_folders = job.site_folders.borrow_mut();
@@ -174,17 +171,6 @@ pub fn describe(
         _ => None,
     });
     Ok(Description::new(manifest, spaces, links, tie_to_node))
-}
-
-/// A rebuild has all the job's files open in one process. Other nodes are taken to have this one's limit.
-fn refuse_too_many_files(manifest: &Manifest) -> Result<()> {
-    let needed = Stash::for_job(manifest).descriptors_needed();
-    match getrlimit(Resource::Nofile).maximum {
-        Some(limit) if needed > limit => lasting(format!(
-            "rebuilding it would take {needed} open files in one process, and its node's hard limit is {limit}"
-        )),
-        _ => Ok(()),
-    }
 }
 
 /// As this node's kernel has counted them, with its children's.

@@ -27,7 +27,8 @@ use sk_sys::ptrace::Tracee;
 
 use self::family::Family;
 use self::spaces::Spaces;
-pub use self::stash::Stash;
+use self::stash::Stash;
+pub use self::stash::check_that_files_fit;
 use super::tracees::Tracees;
 use crate::batch::Caller;
 use crate::description::Checkpoint;

@@ -2,7 +2,8 @@
 
 use std::collections::HashSet;
 
-use sk_manifest::{FileIndex, FileKind, InodeIndex, Manifest};
+use rustix::process::{Resource, getrlimit};
+use sk_manifest::{FileIndex, FileKind, InodeIndex, Manifest, Refusal};
 
 use crate::batch::Batch;
 
@@ -33,11 +34,6 @@ impl Stash {
         }
     }
 
-    /// The lowest limit on open files under which the job can be rebuilt.
-    pub fn descriptors_needed(&self) -> u64 {
-        self.inodes.iter().chain(&self.files).max().map_or(0, |last| last + 1)
-    }
-
     /// These descriptors only lead to the inodes, and no process keeps one.
     pub fn inode(&self, inode: InodeIndex) -> u64 {
         self.inodes[inode.0]
@@ -45,6 +41,18 @@ impl Stash {
 
     pub fn file(&self, file: FileIndex) -> u64 {
         self.files[file.0]
+    }
+}
+
+/// One process has the whole stash open. Other nodes are taken to have this one's limit.
+pub fn check_that_files_fit(manifest: &Manifest) -> Result<(), Refusal> {
+    let Stash { inodes, files } = Stash::for_job(manifest);
+    let needed = inodes.iter().chain(&files).max().map_or(0, |last| last + 1);
+    match getrlimit(Resource::Nofile).maximum {
+        Some(limit) if needed > limit => Err(Refusal::Lasting(format!(
+            "rebuilding it would take {needed} open files in one process, and its node's hard limit is {limit}"
+        ))),
+        _ => Ok(()),
     }
 }
 
