@@ -173,7 +173,7 @@ async fn save(
     running.shim.flush_before_saving().await?;
     let flushed = began.elapsed();
     let freeze = async {
-        let held = running.shim.save(checkpoint_path(monitor, checkpoint), false).await??;
+        let held = running.shim.save(checkpoint_path(monitor, checkpoint), false, u64::MAX).await??;
         let is_reachable = held.is_listening && job.spec.batch.as_ref().is_none_or(|it| !it.private_network);
         let tie = held.tie_to_node.as_deref().or(is_reachable.then_some("other machines may connect to it"));
         if let Some(tie) = tie.filter(|_| is_unasked) {

@@ -101,6 +101,8 @@ pub enum FreezerOrder {
     Save {
         path: PathBuf,
         with_spare_files: bool,
+        /// It is refused if it would copy more of its processes' memory to the file.
+        room_bytes: u64,
     },
     /// Have the memory nodes keep the pages of a job that has been saved, as they are now.
     Keep(Generation),

@@ -106,8 +106,8 @@ impl State {
                 };
                 return Ok(Answer::Described(self.on_its_cpus(describe).await??));
             }
-            FreezerOrder::Save { path, with_spare_files } => {
-                return self.save(path, with_spare_files).await.map(Answer::Saved);
+            FreezerOrder::Save { path, with_spare_files, room_bytes } => {
+                return self.save(path, with_spare_files, room_bytes).await.map(Answer::Saved);
             }
             FreezerOrder::DumpCore(pid) => self.dump_core(pid).await?,
             FreezerOrder::Keep(generation) => {
@@ -144,6 +144,7 @@ impl State {
         &mut self,
         path: PathBuf,
         with_spare_files: bool,
+        room_bytes: u64,
     ) -> anyhow::Result<Result<Saved, Refusal>> {
         let (supervisor, job) = (self.supervisor.clone(), self.job.clone());
         let (is_suspended, sampler) = (self.is_suspended, self.sampler.clone());
@@ -156,6 +157,7 @@ impl State {
                 false => saving::describe(&supervisor, scope, hold)
                     .map(|(hold, description)| (Some(hold), description))?,
             };
+            saving::check_room(&description.manifest, room_bytes)?;
             // The next node's count begins at zero.
             sampler.measure_cpu_time();
             saving::write(description, &job, &path, version, with_spare_files).map(|saved| (hold, saved))

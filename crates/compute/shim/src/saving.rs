@@ -9,10 +9,11 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Context;
-use sk_manifest::{LIGHT_PROCESSES_SINCE, Refusal, Volume, Writer};
+use sk_manifest::{LIGHT_PROCESSES_SINCE, Manifest, Refusal, Volume, Writer};
 use sk_pager::JobMemory;
 use sk_protocol::codec;
 use sk_protocol::compute::SCRIPT_PATH;
+use sk_protocol::size::ByteSize;
 use sk_protocol::version::Version;
 use sk_sandbox::checkpoint_files::inheritance_path;
 use sk_shared_memory::JobFolder;
@@ -66,6 +67,18 @@ pub fn describe(
         let pause = began.elapsed().max(waited / 8);
         std::thread::sleep(pause);
         waited += pause;
+    }
+}
+
+/// Refuses if the memory that is copied to the checkpoint's file would take more than `room_bytes`.
+pub fn check_room(manifest: &Manifest, room_bytes: u64) -> Result<(), Refusal> {
+    let copied = manifest.live_processes().flat_map(|it| &it.space.unpaged).map(|it| it.end - it.start).sum();
+    match copied <= room_bytes {
+        true => Ok(()),
+        false => Err(Refusal::NotNow(format!(
+            "the storage nodes have too little room for a copy of its small processes, which take {}",
+            ByteSize(copied)
+        ))),
     }
 }
 

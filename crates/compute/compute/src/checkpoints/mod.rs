@@ -24,6 +24,10 @@ use crate::monitor::Monitor;
 use crate::moving::{CheckpointFolder, drain_frozen_output, time_allowed};
 use crate::shim::FreezerOrder;
 
+/// The storage nodes can drop a checkpoint for room only once it is complete. Until then it may take this share of their free room,
+/// which leaves some for jobs that write meanwhile, and for others' checkpoints.
+const STANDBY_SHARE_OF_ROOM: u64 = 4;
+
 /// What the node that resumes a job needs, besides its manifest. A later release must be able to read it.
 #[derive(Serialize, Deserialize)]
 struct Note {
@@ -69,7 +73,12 @@ async fn save(
     let freeze = async {
         // Pid 1 obeys in order, so after this it has sent all signals, and the checkpoint has them.
         job.drain_output().await;
-        let saved = running.shim.save(folder.path(monitor), purpose == Purpose::Suspension).await??;
+        let room_bytes = match purpose {
+            Purpose::Standby => files.free_bytes().await? / STANDBY_SHARE_OF_ROOM,
+            Purpose::Suspension => u64::MAX,
+        };
+        let saved =
+            running.shim.save(folder.path(monitor), purpose == Purpose::Suspension, room_bytes).await??;
         let obstacle = if purpose == Purpose::Standby { &saved.standby_obstacle } else { &saved.tie_to_node };
         if let Some(obstacle) = obstacle {
             bail!(obstacle.clone());

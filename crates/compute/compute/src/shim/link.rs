@@ -120,8 +120,9 @@ impl Shim {
         &self,
         path: PathBuf,
         with_spare_files: bool,
+        room_bytes: u64,
     ) -> anyhow::Result<Result<Saved, Refusal>> {
-        match self.ask(Question::Freezer(FreezerOrder::Save { path, with_spare_files })).await? {
+        match self.ask(Question::Freezer(FreezerOrder::Save { path, with_spare_files, room_bytes })).await? {
             Answer::Saved(outcome) => Ok(outcome),
             _ => bail!(DIED),
         }

@@ -186,6 +186,10 @@ impl FileClient {
         Ok(checkpoint)
     }
 
+    pub async fn free_bytes(&self) -> Result<u64> {
+        Ok(self.0.session.space().await?.free_bytes)
+    }
+
     /// Gives nothing only if the metadata service has said that there is none.
     pub async fn find_checkpoint(&self, job: JobId) -> Result<Option<FoundCheckpoint>> {
         let spec = match self.0.session.find_checkpoint(job).await {

@@ -1,8 +1,8 @@
 //! A `--requeue` job goes on from its standby checkpoint after its compute node is killed, or else begins again.
 
 mod files;
+mod large;
 mod machines;
-mod many_files;
 mod mounts;
 mod output;
 mod repeated;

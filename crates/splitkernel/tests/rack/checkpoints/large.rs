@@ -1,4 +1,4 @@
-//! A job with many open files is either refused a checkpoint, or can be rebuilt and is none the worse for it.
+//! A job that is large to save is either refused a checkpoint, or can be rebuilt, and nobody is the worse for it.
 
 use std::process::Command;
 
@@ -90,4 +90,16 @@ print(sum(len(end.makefile("rb").read()) for end in ends[1::2]) == sent)'"#;
         rack.cli(&format!("{order} {id}")).succeeded();
     }
     assert_eq!(finish(&rack, &id).0, "ready\nTrue\n");
+}
+
+#[test]
+fn a_checkpoint_that_would_take_much_of_the_racks_free_room_is_not_written() {
+    let rack = Rack::up("--compute 1 --node-disk 100M");
+    let holder =
+        r#"python3 -c 'import os, time; data = os.urandom(20 << 20); os.write(1, b"r"); time.sleep(1000)'"#;
+    let id = crate::batch::submit(&rack, "--requeue", &format!("{holder} & {holder} & {AWAIT_GO}"));
+    wait_until("both have their memory", || log(&rack, &id) == "rr");
+    let refused = rack.cli(&format!("checkpoint {id}"));
+    assert!(refused.refusal().contains("too little room for a copy"), "{refused:?}");
+    assert_eq!(finish(&rack, &id).0, "rrdone\n");
 }
