@@ -10,7 +10,8 @@
 
 - Any change to the contents of such a file voids the checkpoint. One that was still open may grow, as before.
 - When one of those inodes loses its name, the checkpoint notes that name, and is void while another inode has it. So a plain removal or a renamed folder costs nothing.
-- A file that has changed again between the job's last `close` and the checkpoint is not watched. The job would meet a new edition with no failure too, and one busy file must not void all its later checkpoints.
+- A file that has changed again between the job's last `close` and the checkpoint may grow too, so that a busy log does not void all the job's later checkpoints. At first such a file was not watched at all, and a tester replaced it after one append.
+- A snapshot counts as a whole, and its deletion voids the checkpoint. That too was a tester's find: its name can be given again.
 - The list has room for 16,384 files and as many folders. For the rest it keeps the lowest and the highest inode number, and all inodes between are watched.
 
 A job also gets a new checkpoint soon after the rack's version has risen, since its old one has no such list.
@@ -27,4 +28,4 @@ A job also gets a new checkpoint soon after the rack's version has risen, since 
 
 **Cost.** The kernel no longer caches the names of symbolic links, so each use of one in `/rack` takes a request to the node's file client. Each listed inode takes 256 bytes of the room for names. A job begins again if an input is replaced while its node is down, even one that it would never have opened again.
 
-**Not covered.** A file that the job first opens after its checkpoint, and a name that it has only listed or looked at. A file with several hard links is watched under all of them, but only the folders above the last name that its node looked up.
+**Not covered.** Closed files in site folders. What a job had read before a move or a suspension that came before version 16, since a node of the last release keeps no list. A file that the job first opens after its checkpoint, and a name that it has only listed or looked at. A file with several hard links is watched under all of them, but only the folders above the last name that its node looked up.

@@ -159,10 +159,12 @@ impl Client {
         Ok(())
     }
 
-    /// The job has opened this file for reading, or has met this symbolic link. Nothing in a snapshot or a log can be replaced.
+    /// The job has opened this file for reading, or has met this symbolic link. A snapshot can be replaced only as a whole.
     pub fn note_read(&self, id: InodeId, job: Option<&Arc<JobRecord>>) {
-        if let Some(job) = job.filter(|_| !id.is_read_only())
-            && let Ok(inode) = self.inodes.get(id)
+        let Some(job) = job else { return };
+        if let Some((number, _)) = id.split_snapshot() {
+            job.read_files.lock().folders.insert(InodeId::FILES.in_snapshot(number));
+        } else if let Ok(inode) = self.inodes.get(id)
             && inode.is_shared()
             && !self.inodes.is_log(id)
         {

@@ -216,6 +216,7 @@ async fn changing_or_replacing_a_file_that_a_job_has_read_voids_its_checkpoint()
         (LoginMachine("rm v1/data; echo new > v1/data"), "", false),
         (LoginMachine("mv v1 aside; mv v2 v1"), "", false),
         (LoginMachine("ln -sfn v2 current"), "", false),
+        (LoginMachine("mv v2/data v1/data"), "append", false),
         (LoginMachine("mv v2/data v1/data"), "move", false),
         (LoginMachine("mv v2/data v1/data"), "suspend", false),
     ]
@@ -223,6 +224,7 @@ async fn changing_or_replacing_a_file_that_a_job_has_read_voids_its_checkpoint()
     .enumerate()
     {
         let folder = format!("case-{case}");
+        eprintln!("{folder}");
         let prepare = "mkdir v1 v2; echo old > v1/data; echo new > v2/data; ln -s v1 current";
         // The neighbour's kernel would cache a name that is used this often.
         let warm = "for round in $(seq 50); do cat current/data; done";
@@ -232,7 +234,9 @@ async fn changing_or_replacing_a_file_that_a_job_has_read_voids_its_checkpoint()
             &format!("mkdir {folder}; cd {folder}; {prepare}; sync; {warm}"),
         );
         job.run(&format!("closerange(3, 99); close(open('{folder}/current/data', O_RDONLY))"));
-        if !order.is_empty() {
+        if order == "append" {
+            LoginMachine("echo more >> v1/data; sync v1/data").act_in(&rack, &folder);
+        } else if !order.is_empty() {
             rack.cli(&format!("{order} {}", job.id)).succeeded();
         }
         if order == "suspend" {
@@ -250,6 +254,25 @@ async fn changing_or_replacing_a_file_that_a_job_has_read_voids_its_checkpoint()
         let found = session.find_checkpoint(JobId(job.id.parse().unwrap())).await;
         assert_eq!(found.is_ok(), is_kept, "{folder}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replacing_a_snapshot_that_a_job_has_read_voids_its_checkpoint_but_no_later_one() {
+    let rack = Rack::up("--compute 1");
+    let (mut job, session) = (Job::start(&rack), visitor(&rack).await);
+    let id = JobId(job.id.parse().unwrap());
+    rack.cli("snapshot create nightly").succeeded();
+    job.run("close(open('.snapshots/nightly/data', O_RDONLY))");
+    job.checkpoint();
+    job.run(OBSTACLE);
+    assert!(session.find_checkpoint(id).await.is_ok());
+    ["delete", "create"]
+        .iter()
+        .for_each(|order| _ = rack.cli(&format!("snapshot {order} nightly")).succeeded());
+    assert!(session.find_checkpoint(id).await.is_err());
+    job.run("close(obstacle)");
+    job.checkpoint();
+    assert!(session.find_checkpoint(id).await.is_ok());
 }
 
 #[test]

@@ -24,26 +24,30 @@ impl Names {
             return Ok(Vec::new());
         }
         let mut found = self.with_folders_above(spec.read.folders.iter().copied())?;
-        for (&id, &closed_at) in &spec.read.files {
-            let is_as_read =
-                |version| spec.inputs.contains(&id) || closed_at.is_none_or(|then| version <= then);
-            found.extend(self.tree.inode(id).is_ok_and(|it| is_as_read(it.attributes.version)).then_some(id));
-        }
+        let snapshots = spec.read.folders.iter().filter(|id| id.is_read_only());
+        found.extend(spec.read.files.keys().chain(snapshots).filter(|&&id| self.tree.any_inode(id).is_ok()));
         Ok(found.into_iter().collect())
     }
 
-    /// The checkpoints whose jobs could read other bytes after the change. A file that was open may grow, as under any reader.
+    /// The checkpoints whose jobs could read other bytes after the change.
     pub(super) fn losing_an_input_by(&self, change: &Change) -> Vec<CheckpointId> {
         if !change.writes_data() {
             return Vec::new();
         }
         let inode = change.subject();
         let was_open = |found: &&Checkpoint| found.saved.spec.inputs.contains(&inode);
-        let open = self.checkpoints.holding(inode).filter(was_open).filter(|_| self.overwrites(change));
-        let closed = self.checkpoints.reading(inode).filter(|found| !was_open(found));
+        // A file that was open may grow, as under any reader. So may one that had changed again by the checkpoint, or a busy
+        // log would void every checkpoint of a job that has once looked at it.
+        let may_grow = |found: &&Checkpoint| {
+            let closed_at = found.saved.spec.read.files.get(&inode).copied().flatten();
+            let present = self.tree.inode(inode).map(|it| it.attributes.version).ok();
+            was_open(found) || closed_at.is_some() && present > closed_at
+        };
+        let readers = self.checkpoints.holding(inode).filter(was_open).chain(self.checkpoints.reading(inode));
+        let losers = readers.filter(|found| !may_grow(found) || self.overwrites(change));
         // A resume undoes the job's own writes. Anybody else's use of such a file has voided its checkpoint already.
         let undoing = self.checkpoints.guarding(inode).map(|found| found.saved.spec.id);
-        (open.chain(closed).map(|found| &found.saved.spec))
+        (losers.map(|found| &found.saved.spec))
             .filter(|spec| !spec.is_only_copy && Some(spec.id) != undoing)
             .map(|spec| spec.id)
             .collect()
@@ -69,9 +73,12 @@ impl Names {
     }
 
     pub(super) fn has_replaced_input(&self, checkpoint: &Checkpoint) -> bool {
-        checkpoint.vacated.iter().any(|(parent, name, inode)| {
-            self.tree.find(*parent, name).is_ok_and(|found| found.is_some_and(|it| it != *inode))
-        })
+        // Snapshots' inodes sort last. The name of one that has been deleted may be another's by now.
+        let mut snapshots = checkpoint.saved.read_inodes.iter().rev().take_while(|id| id.is_read_only());
+        snapshots.any(|&top| self.tree.any_inode(top).is_err())
+            || checkpoint.vacated.iter().any(|(parent, name, inode)| {
+                self.tree.find(*parent, name).is_ok_and(|found| found.is_some_and(|it| it != *inode))
+            })
     }
 
     /// Those through which a node could change or replace what the job has read, under a delegation.

@@ -433,7 +433,7 @@ fn a_checkpoint_is_not_claimed_while_another_node_may_have_overwritten_an_input_
 }
 
 #[test]
-fn a_file_that_a_job_has_read_is_watched_unless_it_had_changed_again_by_the_checkpoint() {
+fn a_file_that_a_job_has_read_may_grow_only_if_it_had_changed_again_by_the_checkpoint() {
     for (has_changed, is_listed, is_kept) in [(false, true, false), (true, true, true), (true, false, false)]
     {
         let mut scene = Scene::new();
@@ -452,6 +452,8 @@ fn a_file_that_a_job_has_read_is_watched_unless_it_had_changed_again_by_the_chec
         assert!(scene.is_valid());
         scene.write(input, 10);
         assert_eq!(scene.is_valid(), is_kept, "{has_changed} {is_listed}");
+        scene.write(input, 0);
+        assert!(!scene.is_valid());
     }
 }
 
