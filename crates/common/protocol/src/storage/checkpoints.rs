@@ -67,10 +67,9 @@ pub struct CheckpointSpec {
 /// The shared files that a job has opened for reading, and the symbolic links that it has met.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadFiles {
-    /// Each with its version when the job last closed it. If it has another by the checkpoint, the job would meet a new
-    /// edition with or without a failure, so it is not watched.
+    /// Each with its version when the job last closed it. If it has another by the checkpoint, it may go on growing.
     pub files: BTreeMap<InodeId, Option<DataVersion>>,
-    /// The folders in which the job has found them.
+    /// The folders in which the job has found them, and the top folder of each snapshot in which it has read.
     pub folders: BTreeSet<InodeId>,
     /// The lowest and the highest of the inodes for which those two had no room. All between them are watched.
     pub others: Option<[InodeId; 2]>,

@@ -158,3 +158,31 @@ fn a_node_declines_a_job_to_which_it_cannot_show_the_folders_that_it_had() {
     assert!(rack.cli(&format!("move {id}")).refusal().contains("the machine's own /mnt"));
     assert_eq!(finish(rack, &id).0, "ready\ndone\nthe machine\n");
 }
+
+mod known_issues {
+    use sk_protocol::config::Sharing;
+
+    use super::*;
+    use crate::batch::submit;
+    use crate::isolation::{enter_own_mounts, on_host};
+    use crate::suspending::log;
+
+    #[test]
+    fn a_job_that_reads_a_site_file_twice_never_mixes_two_editions() {
+        enter_own_mounts();
+        on_host("mkdir /mnt/site; mount -t tmpfs site /mnt/site; echo old > /mnt/site/input");
+        let rack = Rack::up("--compute 1");
+        rack.reconfigure(|config| _ = config.site_folders.insert("/mnt/site".into(), Sharing::Shared));
+        let script = "cat /mnt/site/input; echo closed; until [ -e /rack/go ]; do sleep 0.05; done; cat /mnt/site/input";
+        let id = submit(&rack, "--requeue", script);
+        wait_until("it has read the file", || log(&rack, &id) == "old\nclosed\n");
+        rack.cli(&format!("checkpoint {id}")).succeeded();
+        rack.kill("compute-0");
+        on_host("echo new > /mnt/site/input");
+        rack.start("compute-0");
+        let output = finish(&rack, &id).0;
+        sk_testkit::must_fail_with("two editions", || {
+            assert_eq!(output, "new\nclosed\nnew\n", "two editions")
+        });
+    }
+}
