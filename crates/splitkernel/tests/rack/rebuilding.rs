@@ -114,11 +114,15 @@ import os, socket, time
 listener = socket.create_server(("127.0.0.1", 0))
 sender, receiver = socket.create_connection(listener.getsockname()), listener.accept()[0]
 data = os.urandom(16 << 20)
-sent = sender.send(data, socket.MSG_DONTWAIT)
+sent = 0
+for _ in range(10):
+    try: sent += sender.send(data[sent:], socket.MSG_DONTWAIT)
+    except BlockingIOError: pass
+    time.sleep(0.1)
 open("/proc/self/comm", "w").write("full")
 print(sender.fileno(), receiver.fileno())
 while not os.path.exists("/rack/go"): time.sleep(0.05)
-assert receiver.recv(sent, socket.MSG_WAITALL) == data[:sent] and sender.recv(1) == b"x"
+assert receiver.recv(sent, socket.MSG_WAITALL) == data[:sent]
 sender.close()
 assert receiver.recv(1) == b""'"#;
     let id = submit(&rack, "--private-network", script);
@@ -128,13 +132,14 @@ assert receiver.recv(1) == b""'"#;
     let process = Tracee(processes.into_iter().find(|&pid| procfs::name_of(pid) == "full").unwrap() as i32);
     let ends =
         Vec::from_iter(numbers.split_whitespace().map(|it| process.descriptor(it.parse().unwrap()).unwrap()));
-    // If a packet arrives while the send queue is open for repair, Linux takes all of that queue for sent.
+    // If a socket is prompted to send while its queue is open for repair, Linux takes all of that queue for sent.
     let repair = |option, value| set_option(&ends[0], libc::SOL_TCP, option, value).unwrap();
     repair(libc::TCP_REPAIR, 1);
     repair(libc::TCP_REPAIR_QUEUE, 2);
-    rustix::io::write(&ends[1], b"x").unwrap();
-    wait_until("the byte has arrived", || rustix::io::ioctl_fionread(&ends[0]) == Ok(1));
+    repair(libc::TCP_NODELAY, 1);
     repair(libc::TCP_REPAIR, -1);
+    let information = sk_sys::checkpoint::socket_option(&ends[0], libc::SOL_TCP, libc::TCP_INFO).unwrap();
+    assert_ne!(information[24..28], [0; 4], "no segment counts as unacknowledged");
     drop(ends);
 
     // Bytes that are still moving would make a try fail, but these never move.

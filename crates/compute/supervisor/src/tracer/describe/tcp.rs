@@ -151,9 +151,16 @@ mod tests {
     fn a_packet_that_arrives_while_the_send_queue_is_read_stalls_no_connection() {
         let (mut sender, mut receiver) = (0..30).find_map(|_| full_connection()).unwrap();
         let socket = sender.try_clone().unwrap().into();
-        let arrival = || receiver.write_all(b"x").inspect(|()| std::thread::sleep(Duration::from_millis(20)));
-        with_send_queue(&socket, arrival).unwrap();
-        assert_ne!(backlog(&socket).unwrap()[1], 0, "bytes that were never sent count as sent");
+        // Emptying its queue has the receiver announce an open window.
+        let unsent_after_a_packet = || {
+            let mut unread = vec![0; rustix::io::ioctl_fionread(&receiver)? as usize];
+            receiver.read_exact(&mut unread)?;
+            std::thread::sleep(Duration::from_millis(20));
+            Ok(backlog(&socket)?[1])
+        };
+        let unsent = with_send_queue(&socket, unsent_after_a_packet).unwrap();
+        assert_ne!(unsent, 0, "bytes that were never sent count as sent");
+        receiver.write_all(b"x").unwrap();
         sender.set_nonblocking(false).unwrap();
         sender.read_exact(&mut [0]).unwrap();
     }

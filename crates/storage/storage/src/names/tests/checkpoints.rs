@@ -467,11 +467,12 @@ fn a_checkpoint_is_not_claimed_once_another_file_has_or_may_have_the_name_of_an_
     scene.rack.change(other, Change::Unlink { parent: folder, name: "input".into() }).unwrap();
     scene.restart_from_snapshot();
     assert!(scene.is_valid());
+    scene.rack.create(other, folder, "input", FileKind::Regular);
+    assert!(!scene.is_valid());
+    scene.rack.change(other, Change::Unlink { parent: folder, name: "input".into() }).unwrap();
     let third = scene.rack.open(compute(2, 1)).unwrap();
     scene.rack.lease(third, folder, LeaseMode::Exclusive).unwrap();
     assert_eq!(scene.claim(), Err(FileError::Leased(folder)));
-    scene.rack.create(third, folder, "input", FileKind::Regular);
-    assert!(!scene.is_valid());
 }
 
 #[test]
