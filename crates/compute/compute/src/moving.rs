@@ -171,7 +171,7 @@ async fn save(
     running.shim.flush_before_saving().await?;
     let flushed = began.elapsed();
     let freeze = async {
-        let held = running.shim.save(checkpoint_path(monitor, checkpoint), false).await??;
+        let held = running.shim.save(checkpoint_path(monitor, checkpoint), false, u64::MAX).await??;
         if let Some(generation) = generation {
             running.shim.order(FreezerOrder::Keep(generation)).await?;
         }

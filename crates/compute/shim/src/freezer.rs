@@ -48,7 +48,14 @@ impl Freezer {
             State { init: Tracee(init), supervisor, job, sampler, views, hold: None, is_suspended: false };
         tokio::spawn(async move {
             while let Some((number, order)) = received.recv().await {
+                let is_saving = matches!(order, FreezerOrder::Describe | FreezerOrder::Save { .. });
+                if is_saving {
+                    state.sampler.own_work.begin();
+                }
                 let answer = state.obey(order).await.map_err(|it| format!("{it:#}"));
+                if is_saving {
+                    state.sampler.own_work.end();
+                }
                 _ = outbox.send(FromShim::Answer(number, answer)).await;
             }
         });
@@ -99,8 +106,8 @@ impl State {
                 };
                 return Ok(Answer::Described(self.on_its_cpus(describe).await??));
             }
-            FreezerOrder::Save { path, with_spare_files } => {
-                return self.save(path, with_spare_files).await.map(Answer::Saved);
+            FreezerOrder::Save { path, with_spare_files, room_bytes } => {
+                return self.save(path, with_spare_files, room_bytes).await.map(Answer::Saved);
             }
             FreezerOrder::DumpCore(pid) => self.dump_core(pid).await?,
             FreezerOrder::Keep(generation) => {
@@ -137,6 +144,7 @@ impl State {
         &mut self,
         path: PathBuf,
         with_spare_files: bool,
+        room_bytes: u64,
     ) -> anyhow::Result<Result<Saved, Refusal>> {
         let (supervisor, job) = (self.supervisor.clone(), self.job.clone());
         let (is_suspended, sampler) = (self.is_suspended, self.sampler.clone());
@@ -149,6 +157,7 @@ impl State {
                 false => saving::describe(&supervisor, scope, hold)
                     .map(|(hold, description)| (Some(hold), description))?,
             };
+            saving::check_room(&description.manifest, room_bytes)?;
             // The next node's count begins at zero.
             sampler.measure_cpu_time();
             saving::write(description, &job, &path, version, with_spare_files).map(|saved| (hold, saved))

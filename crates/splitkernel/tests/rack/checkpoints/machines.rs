@@ -100,27 +100,38 @@ fn a_job_never_gets_a_system_file_that_differs_only_near_its_end() {
 
 #[test]
 fn a_job_takes_along_the_system_files_that_an_upgrade_has_replaced_under_it() {
-    for order in ["move", "suspend", "checkpoint"] {
-        let machines @ Machines { rack, .. } = &Machines::up();
-        machines.install("compute-0", "shell", &fs::read("/bin/sh").unwrap(), 1);
-        machines.install("compute-0", "archive", &large_file("old"), 1);
-        let id = machines.start(&format!(
-            "exec /mnt/shell -c 'exec 3< /mnt/archive; echo ready; {AWAIT_GO}; tail -n 1 <&3'"
-        ));
-        for node in NODES {
-            machines.install(node, "shell", &fs::read("/bin/false").unwrap(), 2);
-            machines.install(node, "archive", &large_file("new"), 2);
-        }
-        // The second checkpoint uses the copies that the first has made.
-        rack.cli(&format!("checkpoint {id}")).succeeded();
-        rack.cli(&format!("{order} {id}")).succeeded();
-        if order == "suspend" {
-            wait_until("it has left its node", || rack.json(&format!("jobs {id}"))[0]["node"].is_null());
-            rack.cli(&format!("resume {id}")).succeeded();
-        }
-        machines.lose_node_of(&id);
-        assert_eq!(finish(rack, &id), ("ready\ndone\nold\n".into(), true), "{order}");
+    upgrade_and_then("move");
+}
+
+#[test]
+fn a_job_whose_system_files_have_been_replaced_leaves_its_node_when_it_is_suspended() {
+    upgrade_and_then("suspend");
+}
+
+#[test]
+fn a_job_whose_system_files_have_been_replaced_resumes_from_its_checkpoint() {
+    upgrade_and_then("checkpoint");
+}
+
+fn upgrade_and_then(order: &str) {
+    let machines @ Machines { rack, .. } = &Machines::up();
+    machines.install("compute-0", "shell", &fs::read("/bin/sh").unwrap(), 1);
+    machines.install("compute-0", "archive", &large_file("old"), 1);
+    let id = machines
+        .start(&format!("exec /mnt/shell -c 'exec 3< /mnt/archive; echo ready; {AWAIT_GO}; tail -n 1 <&3'"));
+    for node in NODES {
+        machines.install(node, "shell", &fs::read("/bin/false").unwrap(), 2);
+        machines.install(node, "archive", &large_file("new"), 2);
     }
+    // The second checkpoint uses the copies that the first has made.
+    rack.cli(&format!("checkpoint {id}")).succeeded();
+    rack.cli(&format!("{order} {id}")).succeeded();
+    if order == "suspend" {
+        wait_until("it has left its node", || rack.json(&format!("jobs {id}"))[0]["node"].is_null());
+        rack.cli(&format!("resume {id}")).succeeded();
+    }
+    machines.lose_node_of(&id);
+    assert_eq!(finish(rack, &id), ("ready\ndone\nold\n".into(), true));
 }
 
 #[test]
@@ -146,4 +157,32 @@ fn a_node_declines_a_job_to_which_it_cannot_show_the_folders_that_it_had() {
     machines.restart("compute-1", &[("/data-of-a-test", "data"), ("/mnt", "other")]);
     assert!(rack.cli(&format!("move {id}")).refusal().contains("the machine's own /mnt"));
     assert_eq!(finish(rack, &id).0, "ready\ndone\nthe machine\n");
+}
+
+mod known_issues {
+    use sk_protocol::config::Sharing;
+
+    use super::*;
+    use crate::batch::submit;
+    use crate::isolation::{enter_own_mounts, on_host};
+    use crate::suspending::log;
+
+    #[test]
+    fn a_job_that_reads_a_site_file_twice_never_mixes_two_editions() {
+        enter_own_mounts();
+        on_host("mkdir /mnt/site; mount -t tmpfs site /mnt/site; echo old > /mnt/site/input");
+        let rack = Rack::up("--compute 1");
+        rack.reconfigure(|config| _ = config.site_folders.insert("/mnt/site".into(), Sharing::Shared));
+        let script = "cat /mnt/site/input; echo closed; until [ -e /rack/go ]; do sleep 0.05; done; cat /mnt/site/input";
+        let id = submit(&rack, "--requeue", script);
+        wait_until("it has read the file", || log(&rack, &id) == "old\nclosed\n");
+        rack.cli(&format!("checkpoint {id}")).succeeded();
+        rack.kill("compute-0");
+        on_host("echo new > /mnt/site/input");
+        rack.start("compute-0");
+        let output = finish(&rack, &id).0;
+        sk_testkit::must_fail_with("two editions", || {
+            assert_eq!(output, "new\nclosed\nnew\n", "two editions")
+        });
+    }
 }

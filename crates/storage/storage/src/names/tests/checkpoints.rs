@@ -435,7 +435,7 @@ fn a_checkpoint_is_not_claimed_while_another_node_may_have_overwritten_an_input_
 }
 
 #[test]
-fn a_file_that_a_job_has_read_is_watched_unless_it_had_changed_again_by_the_checkpoint() {
+fn a_file_that_a_job_has_read_may_grow_only_if_it_had_changed_again_by_the_checkpoint() {
     for (has_changed, is_listed, is_kept) in [(false, true, false), (true, true, true), (true, false, false)]
     {
         let mut scene = Scene::new();
@@ -454,6 +454,8 @@ fn a_file_that_a_job_has_read_is_watched_unless_it_had_changed_again_by_the_chec
         assert!(scene.is_valid());
         scene.write(input, 10);
         assert_eq!(scene.is_valid(), is_kept, "{has_changed} {is_listed}");
+        scene.write(input, 0);
+        assert!(!scene.is_valid());
     }
 }
 
@@ -467,11 +469,12 @@ fn a_checkpoint_is_not_claimed_once_another_file_has_or_may_have_the_name_of_an_
     scene.rack.change(other, Change::Unlink { parent: folder, name: "input".into() }).unwrap();
     scene.restart_from_snapshot();
     assert!(scene.is_valid());
+    scene.rack.create(other, folder, "input", FileKind::Regular);
+    assert!(!scene.is_valid());
+    scene.rack.change(other, Change::Unlink { parent: folder, name: "input".into() }).unwrap();
     let third = scene.rack.open(compute(2, 1)).unwrap();
     scene.rack.lease(third, folder, LeaseMode::Exclusive).unwrap();
     assert_eq!(scene.claim(), Err(FileError::Leased(folder)));
-    scene.rack.create(third, folder, "input", FileKind::Regular);
-    assert!(!scene.is_valid());
 }
 
 #[test]
