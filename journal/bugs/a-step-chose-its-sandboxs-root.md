@@ -15,4 +15,7 @@ While a rack is being upgraded from version 15, a sandbox takes the image of its
 
 **Cost.** One question to the managers when a sandbox opens, and one to the first node at its first step. It needs version 16.
 
+**What a later test found.** A sandbox met the check by which a node with other `[mounts]` declines a moved job, and that ended the job. Such a path is now closed to the step:
+`a_step_runs_on_a_node_that_has_been_restarted_with_another_mount`.
+
 **Not taken.** Putting the root into the sandbox's record at the managers: the sandbox opens before the job has a root, and an image can have thousands of entries. Building every sandbox at the job's start: two nodes would still look up a name at different moments.

@@ -40,14 +40,17 @@ pub fn bind_named(launch: &Launch) -> anyhow::Result<Vec<String>> {
     Ok(warnings)
 }
 
+/// A node cannot decline a job's steps without ending the job. So for those, a path that it cannot show as the job's first
+/// node does is closed or missing, and only a task that uses it fails.
 pub fn bind_earlier(launch: &Launch, seed: &Seed) -> anyhow::Result<()> {
+    let is_for_steps = launch.shared_root.is_some();
     let own = mount_points(&launch.mounts, Some(seed));
     for path in launch.mounts.keys().filter(|path| !own.contains(*path)) {
         // The node's image leaves out what the machine has there. A job with an image of its own never saw that.
         let hides_nothing = fs::read_dir(path)
             .map_or_else(|error| error.kind() == ErrorKind::NotFound, |mut entries| entries.next().is_none());
         ensure!(
-            hides_nothing || launch.program.image.is_some(),
+            hides_nothing || launch.program.image.is_some() || is_for_steps,
             "it began with the machine's own {}, where this node's [mounts] has a folder of the rack's",
             path.display()
         );
@@ -55,8 +58,12 @@ pub fn bind_earlier(launch: &Launch, seed: &Seed) -> anyhow::Result<()> {
     }
     for path in &own {
         let rules = ResolveFlags::IN_ROOT | ResolveFlags::NO_SYMLINKS;
+        let has_place = sk_sys::paths::locate(File::open(IMAGE_DIR)?, path, rules).is_ok();
+        if !has_place && is_for_steps {
+            continue;
+        }
         ensure!(
-            sk_sys::paths::locate(File::open(IMAGE_DIR)?, path, rules).is_ok(),
+            has_place,
             "it has a folder of the rack's at {}, which neither this node's [mounts] nor its machine has",
             path.display()
         );

@@ -65,3 +65,16 @@ fn a_step_has_its_callers_groups_on_every_node() {
     let output = login.output_of("-N 2 --mem 128M", &script);
     assert_eq!(sorted(&output), [&["0 7 2"; 2][..], &["2001 2001 1001"; 2], &["2001 2001 3"]].concat());
 }
+
+/// Every machine has files in `/usr/share`.
+#[test]
+fn a_step_runs_on_a_node_that_has_been_restarted_with_another_mount() {
+    let login = Login::up("--compute 2");
+    let mut config = login.rack.config();
+    config.mounts.insert("/usr/share".into(), "data".into());
+    fs::write(login.rack.dir().join("rack.toml"), toml::to_string(&config).unwrap()).unwrap();
+    login.rack.kill("compute-1");
+    login.rack.start("compute-1");
+    let output = login.output_of("-N 2 -w compute-0,compute-1 --mem 128M", "srun hostname");
+    assert_eq!(sorted(&output), ["compute-0", "compute-1"]);
+}
