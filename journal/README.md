@@ -190,6 +190,14 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Lost data
 
+- [beginning-again-emptied-synced-output](bugs/beginning-again-emptied-synced-output.md): a job that began again emptied output that had been synced
+- [down-dropped-the-mounts-stores](bugs/down-dropped-the-mounts-stores.md): `down` succeeded and dropped the mount's stores
+- [false-verdicts-lost-pages](bugs/false-verdicts-lost-pages.md): false verdicts let one loss lose pages
+- [lone-tasks-wrote-past-srun](bugs/lone-tasks-wrote-past-srun.md): a step's only task wrote past `srun`
+- [marks-made-synced-bytes-unreadable](bugs/marks-made-synced-bytes-unreadable.md): marks of lost stores made synced bytes unreadable
+- [reserved-room-harmed-others](bugs/reserved-room-harmed-others.md): reserved room harmed others, and was not always there
+- [swapped-mapping-was-saved-empty](bugs/swapped-mapping-was-saved-empty.md): a mapping that was wholly in swap was saved with no pages
+- [zeroing-erased-and-then-failed](bugs/zeroing-erased-and-then-failed.md): zeroing erased synced data and then failed
 - [kept-files-were-lost-at-a-quota](bugs/kept-files-were-lost-at-a-quota.md): a small overwrite destroyed an old file in `/tmp`
 - [output-in-a-site-folder](bugs/output-in-a-site-folder.md): a job completed though its output file had been emptied, or its disk was full. Open
 - [a-memory-node-spun-on-its-jobs-cpu](bugs/a-memory-node-spun-on-its-jobs-cpu.md): on a crowded machine, each miss waited a millisecond behind the node that had answered it
@@ -313,6 +321,17 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Wrong answers
 
+- [a-changing-header-gave-eio](bugs/a-changing-header-gave-eio.md): a file whose header kept changing gave `EIO`
+- [a-nodes-death-hid-a-kill-for-memory](bugs/a-nodes-death-hid-a-kill-for-memory.md): a node's death hid a kill for want of memory
+- [a-silent-node-lost-its-step](bugs/a-silent-node-lost-its-step.md): a node that was silent for two seconds lost its place in a step
+- [a-step-was-only-its-process-groups](bugs/a-step-was-only-its-process-groups.md): a step was only its tasks' process groups
+- [dot-dot-after-a-timeout](bugs/dot-dot-after-a-timeout.md): old parents and old ancestors of a moved folder
+- [move-in-a-handler-wiped-vectors](bugs/move-in-a-handler-wiped-vectors.md): a move inside a signal handler wiped the vector registers
+- [move-lost-a-sigstop](bugs/move-lost-a-sigstop.md): a move lost the `SIGSTOP` of a small process
+- [moved-job-got-the-new-nodes-mounts](bugs/moved-job-got-the-new-nodes-mounts.md): a moved job got its new node's `[mounts]`
+- [resume-reopened-another-edition](bugs/resume-reopened-another-edition.md): a resumed job opened another edition of a file that it had read
+- [step-succeeded-without-a-process](bugs/step-succeeded-without-a-process.md): a step succeeded though it had lost a process for memory
+- [steps-had-their-jobs-counts](bugs/steps-had-their-jobs-counts.md): steps were given their job's counts, and its first node's
 - [lock-in-a-site-folder](bugs/lock-in-a-site-folder.md): a job resumes inside a lock that another has taken over. Open
 - [scripts-lacked-slurms-environment](bugs/scripts-lacked-slurms-environment.md): `TMPDIR`, `HOSTNAME`, the login environment and `SLURM_JOB_ID`
 - [storms-counted-only-tcp](bugs/storms-counted-only-tcp.md): a benchmark misjudged memory nodes' shares and compute nodes' sizes
@@ -510,6 +529,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Security holes
 
+- [a-closed-folder-let-a-user-in](bugs/a-closed-folder-let-a-user-in.md): a folder of mode 0700 let a user in
+- [a-step-chose-its-sandboxs-root](bugs/a-step-chose-its-sandboxs-root.md): a step chose its sandbox's root, and lost its caller's groups
 - [drain-showed-private-names](bugs/drain-showed-private-names.md): a drain's note showed a user's file names to everybody, unescaped
 - [revoked-job-submitted-from-a-step](bugs/revoked-job-submitted-from-a-step.md): a revoked user's job queued others from a step
 - [requeue-undid-roots-suspension](bugs/requeue-undid-roots-suspension.md): an owner's requeue ran a job that root had suspended
@@ -557,6 +578,20 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [a-node-that-could-start-no-job-failed-the-queue](bugs/a-node-that-could-start-no-job-failed-the-queue.md): a node that could start no job failed the whole queue
+- [folder-locks-waited-for-every-mount](bugs/folder-locks-waited-for-every-mount.md): locks on folders waited for every login machine, and lost every turn
+- [full-links-cost-copies](bugs/full-links-cost-copies.md): full links cost pages their second copies
+- [growth-lost-to-the-queue-and-to-outages](bugs/growth-lost-to-the-queue-and-to-outages.md): a growing job lost to the queue, and to outages
+- [large-tmp-stalled-the-rack](bugs/large-tmp-stalled-the-rack.md): removing a large `/tmp` stalled all the rack's files
+- [named-tasks-and-forgotten-arrays](bugs/named-tasks-and-forgotten-arrays.md): naming many tasks took minutes, and `aftercorr` refused a forgotten array
+- [pinned-pages-outlived-their-job](bugs/pinned-pages-outlived-their-job.md): the pinned pages of a dead job took another job's room
+- [rebuilding-was-charged-to-the-job](bugs/rebuilding-was-charged-to-the-job.md): the rack's own work on a job was held against it
+- [saving-stalled-a-full-connection](bugs/saving-stalled-a-full-connection.md): saving a job stalled its full connection, and then it could never move
+- [steps-waited-for-what-never-came](bugs/steps-waited-for-what-never-came.md): steps and jobs waited for what would never come
+- [system-files-went-by-their-times](bugs/system-files-went-by-their-times.md): jobs could not leave a machine that was installed or upgraded by itself
+- [tiny-files-left-the-monitor-large](bugs/tiny-files-left-the-monitor-large.md): tiny files in `/tmp` left the compute monitor large
+- [version-rose-past-an-added-node](bugs/version-rose-past-an-added-node.md): the version rose while an added node was down
+- [write-buffers-beside-a-quota](bugs/write-buffers-beside-a-quota.md): a refusal by a quota stalled another user's writes
 - [shared-memory-weighed-an-eighth](bugs/shared-memory-weighed-an-eighth.md): a bystander was killed in place of the largest process
 - [renamed-site-folder-stranded-a-job](bugs/renamed-site-folder-stranded-a-job.md): a suspended job never found its working folder again
 - [short-transfer-spun-under-strace](bugs/short-transfer-spun-under-strace.md): a call that rightly gave a short count never returned
