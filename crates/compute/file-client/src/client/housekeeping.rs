@@ -6,14 +6,13 @@ use std::time::{Duration, Instant};
 use sk_protocol::storage::Change;
 
 use crate::client::Client;
+use crate::client::bursts::Bursts;
 use crate::client::records::{INODES_MAX, count_records};
 use crate::inode::{Inode, SCRATCH_WRITE_DELAY};
 
 const PERIOD: Duration = Duration::from_millis(250);
 /// How long writes may wait for company. Somebody may be following a shared file, such as a log.
 const SHARED_WRITE_DELAY: Duration = Duration::from_millis(500);
-/// Each file that is being saved has tasks on the heap, whose memory is worth giving back after this many.
-const FILES_IN_A_BURST: usize = 1024;
 
 /// Counting jobs' records may take this share of a CPU.
 const COUNTING_TIME_SHARE: u32 = 100;
@@ -21,14 +20,13 @@ const LONGEST_COUNTING_INTERVAL: Duration = Duration::from_secs(2);
 
 pub async fn run(client: Weak<Client>) {
     let (mut count_due, mut prepared_for) = (Instant::now(), None);
-    let mut most_unsettled = 0;
+    let (mut being_saved, mut known) = (Bursts::default(), Bursts::default());
     loop {
         tokio::time::sleep(PERIOD).await;
         let Some(client) = client.upgrade() else { return };
         let unsettled = client.inodes.unsettled();
-        most_unsettled = unsettled.len().max(most_unsettled);
-        if most_unsettled >= FILES_IN_A_BURST && unsettled.len() < most_unsettled / 4 {
-            most_unsettled = unsettled.len();
+        let now = Instant::now();
+        if being_saved.is_trim_due(now, unsettled.len()) | known.is_trim_due(now, client.inodes.count()) {
             client.runtime.spawn_blocking(sk_sys::heap::give_back_free_memory);
         }
         for inode in unsettled {

@@ -1,5 +1,6 @@
 //! Puts together the parts that all mounts of one session share. Each part uses only those made before it.
 
+mod bursts;
 pub mod checkpoints;
 mod code_files;
 mod effects;

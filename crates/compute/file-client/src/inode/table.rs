@@ -129,6 +129,10 @@ impl Inodes {
             .or_insert_with(|| inode.clone());
     }
 
+    pub fn count(&self) -> usize {
+        self.table.lock().entries.len()
+    }
+
     pub fn unsettled(&self) -> Vec<Arc<Inode>> {
         [self.unsettled_of_kind(false), self.unsettled_of_kind(true)].concat()
     }
