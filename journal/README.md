@@ -155,6 +155,7 @@ Models wrote the code, the tests and these pages. "We", "author" and "tester" al
 - [auditing-resumed-jobs](auditing-resumed-jobs.md): how a record shows that a moved or resumed job had one history
 - [earlier-audits](earlier-audits.md): the results of every audit but the last
 - [attacking-the-fixes](attacking-the-fixes.md): what an outsider still found in memory semantics and isolation, and why no audit had
+- [landing-0-6-0](landing-0-6-0.md): what was kept of the refused work, each run of the tests, and what independent tests found
 - [testers](testers.md): what fresh testers found once every known script held, and the leads that are left
 - [simulating-memory](simulating-memory.md): the memory protocol under seeded faults
 - [simulating-the-cache](simulating-the-cache.md): the page cache against a model kernel, and the four bugs that it found
