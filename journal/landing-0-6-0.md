@@ -29,6 +29,8 @@ Only the first has had the hundred runs that each should have.
 | 5f542e8f | About 2,300 tests in three parts, beside builds and other racks, at loads of 100 to 320 | Nine, below |
 | "Save examples of the new messages and stored types" | `.ci/run`, alone, in 28 minutes | 1 of 2,990: [a new test](bugs/tiny-files-left-the-monitor-large.md), for a fault of the product's that is now mended |
 
+After that fix, the 98 rack tests that are new or renamed passed six times each, 16 at once on 20 CPUs, and the mended one 12 times.
+
 | Failure on 5f542e8f | Cause |
 |---|---|
 | Three checks of `tidy`, and a new unit test of checkpoints | Mistakes in new code and documents, since mended |
@@ -58,7 +60,7 @@ Of the 89 scripts that an earlier search had left, 79 hold. The others:
 |---|---|
 | A step's end judges others' writes; a step kills its sandbox; a pause grows with threads; it grows with workers; small processes' copies escape the quota; a private mapping is charged in full | Open, and in the known issues |
 | A node of 0.5.0 cannot move a job that is in `srun` | The changelog has the way round |
-| Writing to a site's folder, and the version beside an added node | They hold once the first has `[site_folders]`, as the project's own tests do, and the second names version 15 |
+| Writing to a site's folder, and the version beside an added node | The first lacks the setting `[site_folders]`, with which the project's own tests pass. The second held once it named version 15 |
 | Vector registers under AMX | It cannot run on this processor |
 
 ## What is unmeasured
