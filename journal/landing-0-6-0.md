@@ -12,14 +12,14 @@ The rest [needed a protocol version of its own](bugs/new-forms-had-a-released-ve
 | Test | Cause | Since |
 |---|---|---|
 | `a_move_loses_no_byte_of_a_connection_that_is_full` | [The product](bugs/saving-stalled-a-full-connection.md) | 0 of 100 failed beside other racks |
-| `reserved_room_in_tmp_is_there_after_others_have_filled_the_rack` | [The product](bugs/reserved-room-harmed-others.md) | 0 of 20 |
-| `a_folder_that_was_closed_is_closed_to_whoever_is_busy_inside` | [The product](bugs/a-closed-folder-let-a-user-in.md) | 0 of 8 with half the CPU time stolen |
-| `dot_dot_is_right_after_a_rename_has_raced_a_swap` | [The product](bugs/a-lent-name-hid-a-swap.md) | 0 of about 6 |
+| `reserved_room_in_tmp_is_there_after_others_have_filled_the_rack` | [The product](bugs/reserved-room-harmed-others.md) | 0 of 100 beside other racks |
+| `a_folder_that_was_closed_is_closed_to_whoever_is_busy_inside` | [The product](bugs/a-closed-folder-let-a-user-in.md) | 0 of 51 with half the CPU time stolen, and disk syncs |
+| `dot_dot_is_right_after_a_rename_has_raced_a_swap` | [The product](bugs/a-lent-name-hid-a-swap.md) | 0 of 51, likewise |
 | `a_long_loop_fetches_less_than_any_policy_could_that_knows_only_the_past` | [The product](bugs/long-loops-were-left-to-episodes.md) | 0 of 23 |
-| `the_managers_go_on_without_a_leader_whose_disk_is_full_and_take_it_back` | A wrong test, which required submissions that are rightly refused | It waits for each job. An independent reading found it as strict |
+| `the_managers_go_on_without_a_leader_whose_disk_is_full_and_take_it_back` | A wrong test, which required submissions that are rightly refused | It waits for each job, and 0 of 100 failed with paused nodes. An independent reading found it as strict |
 | The workload `reports` | A guess: 120 s with no output on a slow host | It counts as stuck only if its output file has stood still for that long. Two independent readings call that weaker, since only the runner's 480 s now bound the whole job |
 
-Only the first has had the hundred runs that each should have.
+Only three have had the hundred runs that each should have.
 
 ## Runs of the tests
 
@@ -29,7 +29,7 @@ Only the first has had the hundred runs that each should have.
 | 5f542e8f | About 2,300 tests in three parts, beside builds and other racks, at loads of 100 to 320 | Nine, below |
 | "Save examples of the new messages and stored types" | `.ci/run`, alone, in 28 minutes | 1 of 2,990: [a new test](bugs/tiny-files-left-the-monitor-large.md), for a fault of the product's that is now mended |
 
-After that fix, the 98 rack tests that are new or renamed passed six times each, 16 at once on 20 CPUs, and the mended one 12 times.
+After that fix, the 98 rack tests that are new or renamed passed six times each, 16 at once on 20 CPUs, and the mended one 12 times. The linters and 840 tests of files, checkpoints and Slurm's commands passed too.
 
 | Failure on 5f542e8f | Cause |
 |---|---|
